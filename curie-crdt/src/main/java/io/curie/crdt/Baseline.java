@@ -293,8 +293,7 @@ final class Baseline {
 
   /** Checks that a difference from the counter's value at the read still has its base. */
   void checkCounterRemains(byte[] path) {
-    if (!rules.isLegacy()
-        && !Counters.getValue(listRemainingCounterEntries(path)).equals(getCounterValue(path))) {
+    if (!rules.isLegacy() && !hasReadValue(path, listRemainingCounterEntries(path))) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "update edits a counter that was removed, replaced or discarded since its read; read the record again");
@@ -304,7 +303,14 @@ final class Baseline {
   /** Returns whether the counter that the read displayed was neither removed nor replaced since. */
   boolean hasRemainingCounter(byte[] path) {
     List<Entry> remaining = listRemainingCounterEntries(path);
-    return !remaining.isEmpty() && Counters.getValue(remaining).equals(getCounterValue(path));
+    return !remaining.isEmpty() && hasReadValue(path, remaining);
+  }
+
+  /** A base stands for removed increments, so it must not hide their removal since the read. */
+  private boolean hasReadValue(byte[] path, List<Entry> remaining) {
+    return Counters.getValue(remaining).equals(getCounterValue(path))
+        && Counters.getValue(Counters.removeBases(remaining))
+            .equals(Counters.getValue(Counters.removeBases(listCounterEntries(path))));
   }
 
   /** Returns what remains of {@link #listCounterEntries}, without any later increment. */

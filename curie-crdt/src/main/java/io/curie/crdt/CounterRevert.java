@@ -93,6 +93,9 @@ final class CounterRevert {
   /** The ids of the idempotent increments with which format version 4 cancelled the job's. */
   private final Set<Long> version4Ids = new HashSet<>();
 
+  /** The job's assignments and idempotent increments, also those that were removed since. */
+  private final List<Entry> singleWrites = new ArrayList<>();
+
   private final Set<Step> unblockedReverts = new HashSet<>();
   private final List<Slot> unblockedResets = new ArrayList<>();
 
@@ -105,12 +108,13 @@ final class CounterRevert {
     this.history = history;
     this.job = job;
     this.changes = changes;
-    current = Counters.removeRedundantBases(stored);
     path = changes.getFirst().slot().getPath();
-    currentRuns = listRuns(current);
     changes.forEach(this::addChange);
     unblockedResets.forEach(reset -> addExpiredIncrements(reset.before()));
-    addExpiredIncrements(current);
+    addExpiredIncrements(stored);
+    List<Entry> jobBases = Entries.filter(stored, entry -> isBaseOfJobWrites(entry, stored));
+    current = Counters.removeRedundantBases(Slot.subtract(stored, jobBases));
+    currentRuns = listRuns(current);
     removals.addAll(Entries.filter(current, this::isSingleWriteOfJob));
     boolean hasJobEntries = !removals.isEmpty();
     List<Range> resetRanges = listResetRanges();
@@ -125,7 +129,7 @@ final class CounterRevert {
       removals.clear();
       additions.clear();
     }
-    if (!removals.isEmpty() || !additions.isEmpty()) {
+    if (!removals.isEmpty() || !additions.isEmpty() || !jobBases.isEmpty()) {
       // A base would keep the job's part in the counter.
       removals.addAll(Slot.subtract(stored, current));
     }
@@ -197,6 +201,8 @@ final class CounterRevert {
       version4Ids.add(Hashing.sha256().hashUnencodedChars(name).asLong() >>> 1);
       if (Counters.isContinuable(total)) {
         addIncrement(step, slot, total);
+      } else if (!Counters.isBase(total)) {
+        singleWrites.add(total);
       }
     }
   }
@@ -280,6 +286,43 @@ final class CounterRevert {
             ? new Increment(run, Increment.UNKNOWN_SEQUENCE, sequence, expiredAmount)
             : new Increment(run, last.previousSequence, sequence, last.amount.add(expiredAmount)),
         range.getRun());
+  }
+
+  /**
+   * Returns whether {@code entry} is a base that adds exactly the job's writes that it includes, as
+   * that of a form does which was concurrent with a revert.
+   */
+  private boolean isBaseOfJobWrites(Entry entry, List<Entry> stored) {
+    if (!Counters.isBase(entry)) {
+      return false;
+    }
+    BigInteger rest =
+        Counters.getValue(
+                Entries.filter(stored, each -> !Counters.isBase(each) || each.hasSameId(entry)))
+            .subtract(Counters.getValue(Counters.removeBases(stored)));
+    if (rest.signum() == 0) {
+      return false;
+    }
+    for (Entry floor : Counters.listIncludedFloors(entry)) {
+      rest = rest.subtract(sumIncludedIncrements(floor));
+    }
+    return rest.signum() == 0
+        || Entries.filter(singleWrites, Counters::isAssignment).stream()
+            .map(Counters::getAmount)
+            .anyMatch(rest::equals);
+  }
+
+  /** Returns the sum of the job's increments up to {@code floor} in its run. */
+  private BigInteger sumIncludedIncrements(Entry floor) {
+    Long id = Counters.findIncrementId(floor);
+    if (id != null) {
+      return singleWrites.stream().map(Counters::findIncrementId).anyMatch(id::equals)
+          ? Counters.getAmount(floor)
+          : BigInteger.ZERO;
+    }
+    return listIncrements(new Range(floor, Point.START, Point.of(floor))).stream()
+        .map(Increment::amount)
+        .reduce(BigInteger.ZERO, BigInteger::add);
   }
 
   private boolean isSingleWriteOfJob(Entry entry) {
@@ -461,9 +504,14 @@ final class CounterRevert {
       resetRanges.stream()
           .filter(range -> !isOnlyJob(range))
           .forEach(each -> totals.add(each.total));
+      long orderBit =
+          totals.stream().anyMatch(total -> total.stamp().ordersTypes())
+              ? Stamp.ORDERS_TYPES_BIT
+              : 0;
       totals.stream()
           .map(Entry::stamp)
           .max(Comparator.naturalOrder())
+          .map(stamp -> new Stamp(stamp.dot(), stamp.timestampMillis() | orderBit))
           .map(stamp -> Counters.createAssignment(path, BigInteger.ZERO, List.of(), stamp))
           .ifPresent(assignments::add);
     }
@@ -515,6 +563,7 @@ final class CounterRevert {
             && !Counters.isContinuable(entry)
             && !isSingleWriteOfJob(entry)
             && !isRestoredAssignment(entry)
+            && !isBaseOfJobWrites(entry, slot.before())
             && names.add(EntryName.of(entry))) {
           removed.add(entry);
         }

@@ -213,10 +213,14 @@ final class Counters {
    * Returns the sorted {@code entries} of a counter without their bases, if those change no value.
    */
   static List<Entry> removeRedundantBases(List<Entry> entries) {
-    List<Entry> others = Entries.filter(entries, entry -> !isBase(entry));
+    List<Entry> others = removeBases(entries);
     return others.size() == entries.size() || !listValues(others).equals(listValues(entries))
         ? entries
         : others;
+  }
+
+  static List<Entry> removeBases(List<Entry> entries) {
+    return Entries.filter(entries, entry -> !isBase(entry));
   }
 
   /** Returns the numbers of {@link #groupValues}. */

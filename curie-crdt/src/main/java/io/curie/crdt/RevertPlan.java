@@ -128,11 +128,11 @@ record RevertPlan(
     // With its former time, a restored value is not displayed in place of a concurrent edit.
     Map<Stamp, List<Restoration>> timedRestorations = new TreeMap<>();
     // A plan of format version 4 adds no Existence.REVERT, and restores elements without a time.
-    boolean keepsEventTimes =
+    boolean keepsElementTimes =
         restorations.stream().anyMatch(each -> Arrays.equals(each.key(), EntryKey.EXISTENCE_KEY));
     for (Restoration restoration : restorations) {
       var former = new Stamp(restoration.dot(), restoration.timestampMillis());
-      if (restoration.isElement() && !(keepsEventTimes && former.hasEventTime())) {
+      if (restoration.isElement() && !keepsElementTimes) {
         added.add(createEntry(restoration, stamp));
       } else {
         timedRestorations.computeIfAbsent(former, _ -> new ArrayList<>()).add(restoration);

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +172,8 @@ public final class RevertPlanner {
   private @Nullable RevertPlan createPlan() {
     history.getChangesBySlot().forEach(this::planSlot);
     restoredValues.forEach(this::restoreValues);
-    shareEventTimes();
+    shareElementTimes(/* hasEventTime= */ true);
+    shareElementTimes(/* hasEventTime= */ false);
     planExistence();
     if (removals.isEmpty() && additions.isEmpty() && !createsRecord) {
       return null;
@@ -334,22 +336,24 @@ public final class RevertPlanner {
     }
   }
 
-  /** Each stamp needs a delta, so the elements of a set all get its latest event time. */
-  private void shareEventTimes() {
+  /**
+   * Each stamp needs a delta, so the elements of a set all get its latest event time, or its latest
+   * wall time if they had no event time.
+   */
+  private void shareElementTimes(boolean hasEventTime) {
+    Predicate<Entry> isSelected =
+        entry ->
+            entry.getKind() == EntryKey.ELEMENT && entry.stamp().hasEventTime() == hasEventTime;
     Map<ByteBuffer, Stamp> stampsByPath = new HashMap<>();
-    for (Entry entry : Entries.filter(additions, RevertPlanner::isTimedElement)) {
+    for (Entry entry : Entries.filter(additions, isSelected)) {
       stampsByPath.merge(
           wrapPath(entry), entry.stamp(), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
     additions.replaceAll(
         entry ->
-            isTimedElement(entry)
+            isSelected.test(entry)
                 ? entry.withStamp(stampsByPath.getOrDefault(wrapPath(entry), entry.stamp()))
                 : entry);
-  }
-
-  private static boolean isTimedElement(Entry entry) {
-    return entry.getKind() == EntryKey.ELEMENT && entry.stamp().hasEventTime();
   }
 
   private static ByteBuffer wrapPath(Entry entry) {

@@ -114,6 +114,18 @@ final class CounterAssignmentTest {
     assertOnlyValue(expected);
   }
 
+  @Test
+  void baseDoesNotHideAnAssignmentSinceTheRead() {
+    createCounter(/* isAssigned= */ false);
+    ReadContext first = siteA.getContext();
+    siteA.save(builder().form(Map.of("count", 49)), first);
+    ReadContext second = siteA.getContext();
+    siteA.save(builder().set("count", 1000), first);
+
+    assertThatThrownBy(() -> siteA.save(builder().form(Map.of("count", 25)), second))
+        .hasMessageContaining("since its read");
+  }
+
   /** Gives both sites the counter 5. */
   private void createCounter(boolean isAssigned) {
     siteA.update(builder().increment("count", 5));

@@ -5,17 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revert treats a form's difference as an increment. */
 final class FormRevertTest {
   private static final String JOB = "job";
   private static final FieldPath COUNT = FieldPath.of("count");
+
+  /** How a job adds to a counter that had {@code formerValue}, or was absent if that is 0. */
+  enum JobWrite {
+    CONTINUED_RUN(5),
+    OWN_RUN(5),
+    DIFFERENCE(5),
+    NEW_BY_INCREMENT(0),
+    NEW_BY_FORM(0);
+
+    final int formerValue;
+
+    JobWrite(int formerValue) {
+      this.formerValue = formerValue;
+    }
+  }
 
   @Test
   void formsAndIncrementsAreRevertedAlike() {
@@ -39,6 +58,67 @@ final class FormRevertTest {
 
     assertThat(east.read().fields().get(COUNT)).isEqualTo(Value.of(3));
     assertThat(east.read().conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatedRevertUndoesWhatAConcurrentFormHasKept(JobWrite write) {
+    HistoryReplica site = revertConcurrentlyWithAForm(write);
+
+    for (int count = 0; count < 2; count++) {
+      site.revert(JOB);
+      assertThat(site.read().fields().get(COUNT)).isEqualTo(Value.of(write.formerValue + 1));
+      assertThat(site.read().conflicts()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The base of a form's difference cannot tell a revert from a removal")
+  void concurrentFormKeepsNoRevertedIncrement() {
+    HistoryReplica site = revertConcurrentlyWithAForm(JobWrite.CONTINUED_RUN);
+
+    assertThat(site.read().fields().get(COUNT)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void repeatedRevertKeepsANumberThatSurvivedARemoval() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    save(east, null, builder().increment("count", 5).set("name", "Ann"));
+    east.converge(west);
+    save(east, null, builder().unset("count"));
+    save(west, null, builder().form(Map.of("count", 3)));
+    east.converge(west);
+    save(east, JOB, builder().increment("count", 100));
+
+    for (int count = 0; count < 2; count++) {
+      east.revert(JOB);
+      assertThat(east.read().fields().get(COUNT)).isEqualTo(Value.of(3));
+    }
+  }
+
+  /** The job adds 100, and the form adds 1. */
+  private static HistoryReplica revertConcurrentlyWithAForm(JobWrite write) {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    save(east, null, builder().set("name", "Ann"));
+    if (write.formerValue != 0) {
+      save(write == JobWrite.OWN_RUN ? west : east, null, builder().increment("count", 5));
+    }
+    east.converge(west);
+    var number = new TypedValue(TypedValue.Type.COUNTER, Value.of(write.formerValue + 100));
+    save(
+        east,
+        JOB,
+        switch (write) {
+          case DIFFERENCE, NEW_BY_FORM -> builder().formInput(COUNT, number);
+          case CONTINUED_RUN, OWN_RUN, NEW_BY_INCREMENT -> builder().increment("count", 100);
+        });
+    east.converge(west);
+    east.revert(JOB);
+    save(west, null, builder().form(Map.of("count", write.formerValue + 101)));
+    east.converge(west);
+    return east;
   }
 
   private static Value runHistory(long seed, boolean usesForms) {
