@@ -277,7 +277,7 @@ final class DeltaBuilder {
   /** Like {@link #clear(byte[])}, for values that the request does not name. */
   void replace(byte[] prefix) {
     if (!mayReplace) {
-      protectedEntries.addAll(reader.list(prefix));
+      protectedEntries.addAll(TimedBlanks.selectOthers(reader.list(prefix)));
     }
     clear(prefix);
   }

@@ -39,7 +39,9 @@ final class EventTimes {
       EntryReader reader = record.openReader();
       for (FieldEdit edit : mutation.edit().edits()) {
         List<Entry> entries =
-            isVersion4 ? listVersion4Entries(reader, edit) : listAffectedEntries(reader, edit);
+            isVersion4
+                ? listVersion4Entries(reader, edit)
+                : listAffectedEntries(record, reader, edit);
         if (entries.stream()
             .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))) {
           throw new CurieException(
@@ -55,12 +57,15 @@ final class EventTimes {
    * Returns the entries that {@code edit} would remove, or whose writes would have removed its
    * effect if they had followed it. So a later object also supersedes the members that it lacks.
    */
-  private static List<Entry> listAffectedEntries(EntryReader reader, FieldEdit edit) {
+  private static List<Entry> listAffectedEntries(
+      CrdtRecord record, EntryReader reader, FieldEdit edit) {
     byte[] path = EntryKey.encodePath(edit.path());
     List<Entry> entries = new ArrayList<>();
     for (byte[] ancestor : listAncestors(path)) {
       addOtherKinds(reader, ancestor, EntryKey.CHILD, entries);
+      addDiscardedBlanks(record, EntryKey.appendKind(ancestor, EntryKey.REGISTER), entries);
     }
+    addDiscardedBlanks(record, path, entries);
     switch (edit) {
       case FieldEdit.EditElements elements -> {
         addOtherKinds(reader, path, EntryKey.ELEMENT, entries);
@@ -79,6 +84,11 @@ final class EventTimes {
       default -> entries.addAll(reader.list(path));
     }
     return entries;
+  }
+
+  private static void addDiscardedBlanks(CrdtRecord record, byte[] prefix, List<Entry> entries) {
+    entries.addAll(
+        Entries.filter(record.getSuppressedEntries().list(prefix), TimedBlanks::isTimedBlank));
   }
 
   private static void addOtherKinds(

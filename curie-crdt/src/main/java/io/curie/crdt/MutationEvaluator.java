@@ -35,8 +35,8 @@ final class MutationEvaluator {
   private final boolean isLegacy;
   private final HiddenObjects hiddenObjects;
 
-  /** The fields that displayed null, and that this mutation has removed to edit them. */
-  private final Set<ByteBuffer> replacedNullPaths = new HashSet<>();
+  /** The fields that displayed a blank, and that this mutation has removed to edit them. */
+  private final Set<ByteBuffer> replacedBlankPaths = new HashSet<>();
 
   /** A delete passes a {@code mutation} without edits. */
   private MutationEvaluator(
@@ -162,7 +162,7 @@ final class MutationEvaluator {
       if (revert != null) {
         revert.checkEdit(edit, assigner, delta);
       }
-      if (delta.isTimed() && tryReplaceNull(assigner, edit)) {
+      if (!mutation.rules().isBeforeVersion5() && tryReplaceBlank(assigner, edit)) {
         continue;
       }
       switch (edit) {
@@ -215,29 +215,31 @@ final class MutationEvaluator {
   }
 
   /**
-   * Evaluates a timed {@code edit} that needs a map, set or counter where a field displays null, as
+   * Evaluates an {@code edit} that needs a map, set or counter where a field displays a blank, as
    * if that field were absent. A source can thus go on after a retraction.
    *
    * @return false if {@code edit} is of another kind, and remains to be evaluated
    */
-  private boolean tryReplaceNull(ValueAssigner assigner, FieldEdit edit) {
+  private boolean tryReplaceBlank(ValueAssigner assigner, FieldEdit edit) {
     byte[] path = EntryKey.encodePath(edit.path());
     switch (edit) {
-      case FieldEdit.SetValue set when tryRemoveNull(path, /* includesField= */ false) ->
+      case FieldEdit.SetValue set when tryRemoveBlank(path, /* includesField= */ false) ->
           delta.addTypedValue(path, TypedValue.plain(set.value()));
       case FieldEdit.FormInput input
-          when !followsRead && tryRemoveNull(path, /* includesField= */ false) -> {
+          when delta.isTimed()
+              && !followsRead
+              && tryRemoveBlank(path, /* includesField= */ false) -> {
         declareSets(assigner, input);
         assigner.addField(path, input.value());
       }
       case FieldEdit.EditElements elements when elements.added().isEmpty() -> {
-        return findNullPath(path, /* includesField= */ true) != null;
+        return findBlankPath(path, /* includesField= */ true) != null;
       }
-      case FieldEdit.EditElements elements when tryRemoveNull(path, /* includesField= */ true) -> {
+      case FieldEdit.EditElements elements when tryRemoveBlank(path, /* includesField= */ true) -> {
         checkElements(path, elements);
         delta.createElements(path, elements.added()).forEach(delta::add);
       }
-      case FieldEdit.Increment increment when tryRemoveNull(path, /* includesField= */ true) ->
+      case FieldEdit.Increment increment when tryRemoveBlank(path, /* includesField= */ true) ->
           delta.startRun(path, BigInteger.valueOf(increment.amount()));
       default -> {
         return false;
@@ -246,34 +248,46 @@ final class MutationEvaluator {
     return true;
   }
 
-  /** Removes the field of {@link #findNullPath} with the older values that its null hides. */
-  private boolean tryRemoveNull(byte[] path, boolean includesField) {
-    byte[] nullPath = findNullPath(path, includesField);
-    if (nullPath != null && replacedNullPaths.add(ByteBuffer.wrap(nullPath))) {
-      baseline.checkIsFullyRead(nullPath);
-      delta.clearResolutions(nullPath);
-      delta.replace(nullPath);
+  /** Removes the field of {@link #findBlankPath} with the older values that its blank hides. */
+  private boolean tryRemoveBlank(byte[] path, boolean includesField) {
+    byte[] blankPath = findBlankPath(path, includesField);
+    if (blankPath != null && replacedBlankPaths.add(ByteBuffer.wrap(blankPath))) {
+      if (!TimedBlanks.hasOnlyTimedBlanks(reader, blankPath)) {
+        baseline.checkIsFullyRead(blankPath);
+      }
+      TimedBlanks.clearField(reader, delta, blankPath);
     }
-    return nullPath != null;
+    return blankPath != null;
   }
 
-  /** Returns the ancestor of {@code path}, or optionally that field itself, that displays null. */
-  private byte @Nullable [] findNullPath(byte[] path, boolean includesField) {
+  /** Returns the ancestor of {@code path}, or optionally that field itself, that is blank. */
+  private byte @Nullable [] findBlankPath(byte[] path, boolean includesField) {
     for (int length = 0; length < path.length; ) {
       length = EntryKey.skipName(path, length);
       byte[] prefix = Arrays.copyOf(path, length);
       if ((includesField || length < path.length)
-          && reader.findFirst(EntryKey.appendKind(prefix, EntryKey.REGISTER)) != null) {
-        List<Entry> entries = hiddenObjects.listVisibleEntries(prefix);
-        Field value = entries.isEmpty() ? null : new Field(entries, length).getDisplayedValue();
-        if (value != null
-            && value.getKind() == EntryKey.REGISTER
-            && value.entries().getFirst().readValue().readByte() == ValueCodec.NULL) {
-          return prefix;
-        }
+          && reader.findFirst(EntryKey.appendKind(prefix, EntryKey.REGISTER)) != null
+          && displaysReplaceableBlank(prefix)) {
+        return prefix;
       }
     }
     return null;
+  }
+
+  /**
+   * Only a timed edit may replace a null without an event time, or the values that a blank hides.
+   */
+  private boolean displaysReplaceableBlank(byte[] path) {
+    if (!delta.isTimed() && !TimedBlanks.hasOnlyTimedBlanks(reader, path)) {
+      return false;
+    }
+    List<Entry> entries = hiddenObjects.listVisibleEntries(path);
+    Field value = entries.isEmpty() ? null : new Field(entries, path.length).getDisplayedValue();
+    if (value == null || value.getKind() != EntryKey.REGISTER) {
+      return false;
+    }
+    Entry register = value.entries().getFirst();
+    return register.readValue().readByte() == ValueCodec.NULL || TimedBlanks.isTimedBlank(register);
   }
 
   private void declareSets(ValueAssigner assigner, FieldEdit.FormInput input) {
@@ -290,7 +304,10 @@ final class MutationEvaluator {
     assigner.saveInput(
         isLegacy ? resolvePath(input) : EntryKey.encodePath(input.path()), input.value());
     if (delta.getAddedCount() > addedCount) {
-      resolvePath(input);
+      if (delta.getRules().isBeforeVersion5()
+          || !tryRemoveBlank(EntryKey.encodePath(input.path()), /* includesField= */ false)) {
+        resolvePath(input);
+      }
       if (input.value().type() == TypedValue.Type.SET) {
         checkSetDepth(input);
       }

@@ -24,9 +24,6 @@ final class ValueAssigner {
   /** The 17 significant digits of a double, with a sign and a point. */
   private static final int MAX_DOUBLE_LENGTH = 19;
 
-  private static final List<Value> BLANK_REGISTERS =
-      List.of(Value.NULL, Value.of(""), new Value.ArrayValue(List.of()));
-
   /** Which of the values that the read displayed a whole value writes again. */
   private enum Rewrite {
     /** The registers that no write has replaced or removed since. */
@@ -170,6 +167,9 @@ final class ValueAssigner {
     } else if (!delta.getRules().isBeforeVersion5() && fillsHidingNull(path, value, kinds)) {
       replaceValue(path, input, Rewrite.ALL);
       return;
+    } else if (!(value instanceof Value.ObjectValue) && fillsBlank(path, input, kinds)) {
+      replaceValue(path, input, Rewrite.ALL);
+      return;
     }
     switch (chooseKind(path, input, kinds)) {
       case EntryKey.ELEMENT -> assignElements(path, value);
@@ -197,6 +197,29 @@ final class ValueAssigner {
         && kinds.getFirst() == EntryKey.REGISTER
         && isUnchangedRegister(path, Value.NULL)
         && baseline.listKinds(path).contains(EntryKey.MARKER);
+  }
+
+  /**
+   * Returns whether {@code input} gets its own type in spite of the observed blank, which either is
+   * a {@linkplain TimedBlanks timed one} or has been replaced by a value of that type.
+   */
+  private boolean fillsBlank(byte[] path, TypedValue input, List<Integer> kinds) {
+    if (delta.getRules().isBeforeVersion5()
+        || !kinds.equals(List.of(EntryKey.REGISTER))
+        || TimedBlanks.VALUES.contains(input.value())) {
+      return false;
+    }
+    Entry first = reader.findFirst(path);
+    if (first == null) {
+      return false;
+    }
+    if (TimedBlanks.hasOnlyTimedBlanks(reader, path)) {
+      return reader.list(path).stream().allMatch(delta::isObserved);
+    }
+    int kind = getOwnKind(path, input);
+    return (kind == EntryKey.ELEMENT || kind == EntryKey.COUNTER)
+        && first.getKindAt(path.length) == kind
+        && wasBlank(path);
   }
 
   /** The writer has not seen the field's values, so it removes only those that were suppressed. */
@@ -494,11 +517,15 @@ final class ValueAssigner {
    * untouched input can be another blank than the one that was read, also inside an array.
    */
   private boolean differsOnlyInBlanks(byte[] path, Value input) {
-    if (isBlank(input)) {
-      return BLANK_REGISTERS.stream().anyMatch(blank -> isUnchangedRegister(path, blank));
+    if (hasOnlyBlanks(input)) {
+      return wasBlank(path);
     }
     return input instanceof Value.ArrayValue
         && baseline.getValues().containsArrayIgnoringBlanks(delta.createRegister(path, input));
+  }
+
+  private boolean wasBlank(byte[] path) {
+    return TimedBlanks.VALUES.stream().anyMatch(blank -> isUnchangedRegister(path, blank));
   }
 
   /** Finds a read of 38.50 for the input 38.5, in a context without {@link CanonicalNumbers}. */
@@ -523,6 +550,9 @@ final class ValueAssigner {
       // A retraction must leave its event time, whatever the type of the field.
       return EntryKey.REGISTER;
     }
+    if (fillsBlank(path, typed, kinds)) {
+      return getOwnKind(path, typed);
+    }
     for (int kind : kinds) {
       if (canHold(kind, value)) {
         return kind;
@@ -546,6 +576,11 @@ final class ValueAssigner {
         return newer.getKindAt(path.length);
       }
     }
+    return getOwnKind(path, typed);
+  }
+
+  private int getOwnKind(byte[] path, TypedValue typed) {
+    Value value = typed.value();
     if (setPaths.contains(path) && canHold(EntryKey.ELEMENT, value)) {
       return EntryKey.ELEMENT;
     }

@@ -11,11 +11,13 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,10 +25,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
@@ -43,6 +48,13 @@ final class EventTimeTest {
     SET,
     COUNTER,
     MIXED
+  }
+
+  /** How an update is sent: with an event time, with a context, or with neither. */
+  enum Writer {
+    SOURCE,
+    READER,
+    BLIND
   }
 
   /**
@@ -218,6 +230,143 @@ final class EventTimeTest {
       assertThat(send(site, 2, builder().form(inputs))).isNull();
       assertThat(send(site, 3, builder().add("lab.result.codes", "culture"))).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OBJECT", "SET", "COUNTER"})
+  void retractionSupersedesOlderMessagesAfterALaterEdit(Source source) {
+    send(siteA, 3, createEdit(source, 3));
+    send(siteA, 5, builder().set("lab", null));
+    siteB.join(siteA);
+    var expected = new Replica(2);
+    for (Replica site : List.of(siteA, siteB)) {
+      assertThat(send(site, 9, createEdit(source, 9 + site.actor))).isNull();
+      send(expected, 9, createEdit(source, 9 + site.actor));
+    }
+    Replica.converge(siteA, siteB);
+
+    for (Replica site : List.of(siteA, siteB)) {
+      assertThat(send(site, 3, createEdit(source, 3))).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+      assertThat(site.readFields()).isEqualTo(expected.readFields());
+      assertThat(site.read().conflicts()).isEmpty();
+    }
+    assertThat(send(siteA, 7, createEdit(source, 7))).isNull();
+
+    send(siteA, 11, builder().set("lab", null));
+    assertThat(siteA.record.getSuppressedEntries().isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OBJECT", "SET", "COUNTER"})
+  void revertOfAnEditRestoresTheRetraction(Source source) {
+    var site = new HistoryReplica(0);
+    Update retraction = builder().set("lab", null).eventTime(getTime(5)).build();
+    site.write(null, Mutation.of(retraction, Protection.TYPES), null);
+    Update edit = createEdit(source, 7).eventTime(getTime(7)).build();
+    site.write("job", Mutation.of(edit, Protection.TYPES), null);
+
+    site.revert("job");
+
+    assertThat(site.read().fields().get(LAB)).isEqualTo(Value.NULL);
+    assertThat(site.read().conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OBJECT", "SET", "COUNTER"})
+  void revertKeepsTheOrderOfTimedAndUntimedTypes(Source source) {
+    assertRevertKeepsDisplay(
+        createEdit(source, 1).eventTime(getTime(1)),
+        source == Source.OBJECT ? builder().add("lab.tests", "pcr") : createEdit(source, 2));
+  }
+
+  @Test
+  @ExpectedToFail("A revert restores a counter with the stamp of its assignment")
+  void revertKeepsTheEventTimeOfAnAssignedCountersIncrement() {
+    assertRevertKeepsDisplay(
+        builder().formInput(LAB, new TypedValue(TypedValue.Type.COUNTER, Value.of(3))),
+        builder().increment("lab", 1).eventTime(getTime(1)));
+  }
+
+  /** A later null without an event time hides the {@code updates}, and a job removes them all. */
+  private static void assertRevertKeepsDisplay(Update.Builder... updates) {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    for (Update.Builder update : updates) {
+      east.write(null, Mutation.of(update.build(), Protection.TYPES));
+    }
+    west.replica.clockMillis += 1000;
+    west.update(null, builder().set("lab", null));
+    east.converge(west);
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.NULL);
+    east.replica.clockMillis += 2000;
+    east.write("job", Mutation.of(builder().unset("lab").build(), Protection.TYPES));
+
+    east.revert("job");
+
+    assertThat(east.read().conflicts().get(LAB)).hasSize(2);
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.NULL);
+  }
+
+  private static Update.Builder createEdit(Source source, int number) {
+    return switch (source) {
+      case SET -> builder().add("lab", "v" + number);
+      case COUNTER -> builder().increment("lab", number);
+      default -> builder().set("lab.v" + number, true);
+    };
+  }
+
+  static Stream<Arguments> listBlanksAndWriters() {
+    return Stream.of(Value.NULL, Value.of(""), Value.from(List.of()))
+        .flatMap(blank -> Stream.of(Writer.values()).map(writer -> Arguments.of(blank, writer)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listBlanksAndWriters")
+  void timedBlankAcceptsTheWritesOfAnAbsentField(Value blank, Writer writer) {
+    var count = new TypedValue(TypedValue.Type.COUNTER, Value.of(3));
+    Map<Supplier<Update.Builder>, Source> updates = new LinkedHashMap<>();
+    updates.put(() -> builder().set("lab", "text"), Source.PLAIN);
+    updates.put(() -> builder().set("lab", REPORT), Source.OBJECT);
+    updates.put(() -> builder().set("lab.result", "positive"), Source.OBJECT);
+    updates.put(() -> builder().form(Map.of("lab", REPORT)), Source.OBJECT);
+    updates.put(() -> builder().form(Map.of("lab.result", "positive")), Source.OBJECT);
+    updates.put(() -> builder().add("lab", "pcr"), Source.SET);
+    updates.put(() -> builder().remove("lab", "pcr").set("note", 1), Source.MIXED);
+    updates.put(() -> builder().form(Map.of("lab", Set.of("pcr"))), Source.SET);
+    updates.put(() -> builder().increment("lab", 2), Source.COUNTER);
+    updates.put(() -> builder().formInput(LAB, count), Source.COUNTER);
+    updates.forEach(
+        (update, source) -> {
+          var actual = new Replica(0);
+          var expected = new Replica(0);
+          send(actual, 1, builder().form(Map.of("status", "open", "lab", blank)));
+          send(expected, 1, builder().form(Map.of("status", "open")));
+          for (Replica site : List.of(expected, actual)) {
+            switch (writer) {
+              case SOURCE -> assertThat(send(site, 2, update.get())).isNull();
+              case READER -> site.save(update.get(), site.getContext());
+              case BLIND -> site.save(update.get(), null);
+            }
+            assertThat(send(site, 3, createEdit(source == Source.MIXED ? Source.SET : source, 4)))
+                .isEqualTo(source == Source.PLAIN ? ErrorCode.TYPE_MISMATCH : null);
+          }
+          assertThat(actual.readFields()).isEqualTo(expected.readFields());
+          assertThat(actual.read().conflicts()).isEmpty();
+        });
+  }
+
+  @Test
+  void formsOfOneReadMergeTheirSetsOverATimedBlank() {
+    send(siteA, 1, builder().form(Map.of("lab", "")));
+    ReadContext context = siteA.getContext();
+    siteA.save(builder().form(Map.of("lab", Map.of("result", ""))), context);
+    assertThat(siteA.read().fields().get(LAB)).isEqualTo(Value.of(""));
+
+    siteA.save(builder().form(Map.of("lab", Set.of("culture"))), context);
+    siteA.save(builder().form(Map.of("lab", Set.of("pcr"))), context);
+
+    assertThat(siteA.read().fields().get(LAB)).isEqualTo(Value.from(List.of("culture", "pcr")));
+    assertThat(siteA.read().conflicts()).isEmpty();
   }
 
   @Test

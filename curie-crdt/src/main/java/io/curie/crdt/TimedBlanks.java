@@ -1,0 +1,80 @@
+package io.curie.crdt;
+
+import io.curie.crdt.Resolution.Source;
+import io.curie.protocol.Value;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The blank registers that messages with an event time have written since format version 5. They
+ * exist to supersede older messages, so they fix no type, and replacing one needs no context.
+ */
+final class TimedBlanks {
+  /** The values of registers that a form shows as an empty input. */
+  static final List<Value> VALUES =
+      List.of(Value.NULL, Value.of(""), new Value.ArrayValue(List.of()));
+
+  private static final List<byte[]> ENCODED_VALUES = VALUES.stream().map(Value::toBytes).toList();
+
+  private TimedBlanks() {}
+
+  static boolean isTimedBlank(Entry entry) {
+    if (!entry.stamp().hasEventTime()
+        || !entry.stamp().ordersTypes()
+        || entry.getKind() != EntryKey.REGISTER) {
+      return false;
+    }
+    int start = entry.offset() + entry.keyLength();
+    int end = start + entry.valueLength();
+    return ENCODED_VALUES.stream()
+        .anyMatch(blank -> Arrays.equals(blank, 0, blank.length, entry.bytes(), start, end));
+  }
+
+  static List<Entry> selectOthers(List<Entry> entries) {
+    return Entries.filter(entries, entry -> !isTimedBlank(entry));
+  }
+
+  /** Returns whether the field at {@code path} has timed blanks, and no other value. */
+  static boolean hasOnlyTimedBlanks(EntryReader reader, byte[] path) {
+    Entry first = reader.findFirst(path);
+    // Registers are the last entries of a field.
+    return first != null
+        && first.pathLength() == path.length
+        && isTimedBlank(first)
+        && reader.list(path).stream().allMatch(TimedBlanks::isTimedBlank);
+  }
+
+  /**
+   * Removes the observed values of the field at {@code path}, but only discards its timed blanks. A
+   * discarded value stays stored, so {@link EventTimes} still finds its time.
+   */
+  static void clearField(EntryReader reader, DeltaBuilder delta, byte[] path) {
+    for (int kind = EntryKey.MARKER; kind < EntryKey.REGISTER; kind++) {
+      delta.replace(EntryKey.appendKind(path, kind));
+    }
+    delta.clearResolutions(path);
+    byte[] registerKey = EntryKey.appendKind(path, EntryKey.REGISTER);
+    for (Entry register : selectOthers(reader.list(registerKey))) {
+      delta.checkMayReplace();
+      if (delta.isObserved(register)) {
+        delta.checkWasReturned(register);
+      }
+    }
+    delta.clearNamed(registerKey, register -> !isTimedBlank(register));
+    VersionVector observed = VersionVector.EMPTY;
+    Set<Source> discarded = new LinkedHashSet<>();
+    for (Entry register : reader.list(registerKey)) {
+      if (isTimedBlank(register) && delta.isObserved(register)) {
+        observed = observed.including(register.getDot());
+        discarded.add(Source.ofPath(register));
+      }
+    }
+    if (!discarded.isEmpty()) {
+      delta.add(
+          EntryKey.appendKind(path, EntryKey.RESOLUTION),
+          new Resolution(observed, discarded, List.of(), Set.of()).toBytes());
+    }
+  }
+}
