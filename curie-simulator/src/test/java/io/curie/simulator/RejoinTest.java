@@ -341,7 +341,7 @@ final class RejoinTest extends RejoinTestBase {
                         "vector",
                         salvage.image().vector())))
         .isInstanceOfSatisfying(
-            Response.Failure.class, failure -> assertThat(failure.message()).contains("0.2.0"));
+            Response.Failure.class, failure -> assertThat(failure.message()).contains("0.3.1"));
   }
 
   @Test
