@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
 final class GroupHostTest {
@@ -218,6 +219,33 @@ final class GroupHostTest {
     assertThat(spare.getGroup(GROUP).getMembership().voters()).containsExactly(0, 2, 3);
     assertThat(second.getGroup(GROUP)).isNull();
     assertThat(second.stateMachines.get(GROUP).readRows()).isEmpty();
+  }
+
+  /** One of the four voters is down, so the group commits nothing while the new one lags. */
+  @Test
+  @ExpectedToFail(
+      value = "the leader compacts entries that a voter lacks, although commits need it",
+      withExceptions = AssertionError.class)
+  void retainsEntriesThatANeededVoterLacks() {
+    third.crash();
+    Group<Integer> leader = first.getGroup(GROUP);
+    first.runNow(() -> assertThat(leader.addLearner(3)).isTrue());
+    spare.runNow(() -> spare.host.createEmptyReplica(GROUP));
+    cluster.runFor(2_000);
+    int installCount = spare.stateMachines.get(GROUP).installCount;
+
+    cluster.isLinkCut[0][3] = true;
+    for (int index = 1; index < 1000; index++) {
+      cluster.propose(first, GROUP);
+    }
+    writeCommands(1);
+    first.runNow(() -> assertThat(leader.promoteLearner(3)).isTrue());
+    cluster.runFor(200);
+    cluster.isLinkCut[0][3] = false;
+
+    writeCommands(1);
+    third.start();
+    assertThat(spare.stateMachines.get(GROUP).installCount).isEqualTo(installCount);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives node 0 of the group {0, 1, 2} message by message, through interleavings that are rare. */
 final class RaftTest implements RaftHost {
@@ -271,6 +272,32 @@ final class RaftTest implements RaftHost {
     acknowledge(3, 2, 0, false);
     assertThat(leader.promoteLearner(3)).isTrue();
     assertThat(raft.getConfirmedTerm(1)).isZero();
+  }
+
+  /** Node 2 is down, so a group of four voters could not commit during node 3's snapshot. */
+  @Test
+  @ExpectedToFail(
+      value = "a learner counts as caught up although the log lacks entries that it may need",
+      withExceptions = AssertionError.class)
+  void learnerIsNotPromotedWhileItLacksCompactedEntries() {
+    Leader leader = becomeLeader();
+    acknowledge(1, 1, 0, false);
+    leader.addLearner(3);
+    acknowledge(1, 2, 0, false);
+    acknowledge(3, 2, 0, false);
+    long compactedIndex = leader.propose(new byte[] {1});
+    syncAndFlush();
+    acknowledge(1, compactedIndex, 0, false);
+    raft.getLog().compact(compactedIndex);
+
+    assertThat(leader.promoteLearner(3)).isFalse();
+    long nextIndex = leader.propose(new byte[] {2});
+    syncAndFlush();
+    acknowledge(1, nextIndex, 0, false);
+    assertThat(raft.getCommitIndex()).isEqualTo(nextIndex);
+
+    acknowledge(3, compactedIndex, 0, false);
+    assertThat(leader.promoteLearner(3)).isTrue();
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results of atomic bulks, without faults in a site. */
 final class AtomicBatchTest {
@@ -200,6 +201,16 @@ final class AtomicBatchTest {
     var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
 
     assertThat(run.reads.maxNanos).isLessThan(2_000_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "batches that share a key commit one at a time, with two syncs each",
+      withExceptions = AssertionError.class)
+  void backlogOfBatchesFailsNoBatch() {
+    var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
+
+    assertThat(run.batches.failureCount).isZero();
   }
 
   @Test
