@@ -17,9 +17,11 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.HistoryRows;
 import io.curie.records.RecordStore;
+import io.curie.simulator.HistoryLossDetector.Origin;
 import io.curie.storage.Store;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,10 +37,13 @@ final class RecordHistoryChecker {
 
   private final SimulatedCluster cluster;
   private final History history;
+  private final HistoryLossDetector losses;
 
   RecordHistoryChecker(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
+    losses = new HistoryLossDetector(cluster);
+    cluster.getNetwork().addObserver(losses);
   }
 
   static Request.PutTable createDefinition(boolean hasSafeWrites) {
@@ -89,23 +94,33 @@ final class RecordHistoryChecker {
             }));
   }
 
-  /** Returns why the sites' histories of {@code keys} have not converged, or null. */
+  /**
+   * Returns why the sites' histories of {@code keys} have not converged, or null. A partition may
+   * stay incomplete only for a lost site, and only if it lacks an entry of that site or the loss
+   * met an open gap.
+   */
   @Nullable String findDifference(List<String> keys) {
+    Set<Origin> incompleteOrigins = new LinkedHashSet<>();
+    Set<Origin> lostOrigins = new HashSet<>();
     for (String key : keys) {
       List<HistoryEntry> expected = null;
       for (int site = 0; site < cluster.getSiteCount(); site++) {
         History.Read read = history.startConvergedRead(site);
         Set<String> pendingSites = new HashSet<>();
         List<HistoryEntry> entries = readHistory(site, key, pendingSites);
-        // Only the loss of an incarnation can lose entries.
-        if (entries == null || !pendingSites.stream().allMatch(this::hasLostAnIncarnation)) {
-          return "site=%d has no complete history of key=%s".formatted(site, key);
+        if (entries == null) {
+          return "site=%d returns no history of key=%s".formatted(site, key);
+        }
+        for (String name : pendingSites) {
+          int pendingSite = Integer.parseInt(name.substring("site".length()));
+          incompleteOrigins.add(new Origin(pendingSite, getPartition(key)));
         }
         checkEntries(read, key, entries, Restriction.NONE);
         for (Write write : checkCompleteness(read, key, entries, pendingSites)) {
           if (write.wipeCount == cluster.getWipeCount(write.site)) {
             return "site=%d still lacks the entry of %s".formatted(site, write);
           }
+          lostOrigins.add(new Origin(write.site, getPartition(key)));
         }
         if (expected != null && !expected.equals(entries)) {
           return "the history of key=%s has users=%s in site=0 and users=%s in site=%d"
@@ -115,11 +130,17 @@ final class RecordHistoryChecker {
         checkErasure(site, read, key);
       }
     }
+    for (Origin origin : incompleteOrigins) {
+      if (cluster.getWipeCount(origin.site()) == 0
+          || !(lostOrigins.contains(origin) || losses.wasInterrupted(origin))) {
+        return "the history of %s is incomplete, but no entry was lost".formatted(origin);
+      }
+    }
     return null;
   }
 
-  private boolean hasLostAnIncarnation(String siteName) {
-    return cluster.getWipeCount(Integer.parseInt(siteName.substring("site".length()))) > 0;
+  private int getPartition(String key) {
+    return Partitioner.getPartition(Schema.TABLE, key, cluster.getSettings().partitionCount());
   }
 
   /**
@@ -213,8 +234,7 @@ final class RecordHistoryChecker {
   }
 
   private void checkErasure(int site, History.Read read, String key) {
-    int partition =
-        Partitioner.getPartition(Schema.TABLE, key, cluster.getSettings().partitionCount());
+    int partition = getPartition(key);
     for (SimulatedNode node :
         history.isErased(read, key) ? cluster.getNodes(site) : List.<SimulatedNode>of()) {
       for (Store store : node.getStores()) {

@@ -7,13 +7,17 @@ import com.google.common.collect.Multiset;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Edits and erases records of a table with history, and finally compares their histories. */
@@ -23,6 +27,11 @@ final class AuditWorkload {
 
   /** A write of the unique {@code value}, which is null for an erasure. */
   record Write(int site, String key, @Nullable String value, Outcome outcome, long startMicros) {}
+
+  /** What one site returns for one key. */
+  record SiteHistory(List<JsonNode> entries, Set<String> pendingSites) {}
+
+  record KeyHistory(String key, Collection<Write> writes, List<SiteHistory> histories) {}
 
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
 
@@ -59,59 +68,106 @@ final class AuditWorkload {
                     fault ->
                         fault.sites().contains(write.site())
                             && write.startMicros() <= fault.endMicros());
-    // Entries that were lost with a site leave the history incomplete for good.
-    boolean hasLostHistory = false;
-    for (Collection<Write> keyWrites : Multimaps.index(writes, Write::key).asMap().values()) {
-      Call read = Call.of(Call.Kind.HISTORY, Table.AUDITS, keyWrites.iterator().next().key());
-      List<List<JsonNode>> histories = new ArrayList<>();
+    Map<String, Collection<Write>> writesByKey = Multimaps.index(writes, Write::key).asMap();
+    // The wait expires if entries were lost with a site, which checkKeys then verifies.
+    Queue<String> incompleteKeys = new ArrayDeque<>(writesByKey.keySet());
+    boolean _ =
+        Polling.pollUntil(
+            TRANSFER_TIMEOUT,
+            () -> {
+              while (!incompleteKeys.isEmpty() && isComplete(sessions, incompleteKeys.element())) {
+                incompleteKeys.remove();
+              }
+              return incompleteKeys.isEmpty();
+            });
+    List<KeyHistory> keys = new ArrayList<>();
+    for (Map.Entry<String, Collection<Write>> key : writesByKey.entrySet()) {
+      List<SiteHistory> histories = new ArrayList<>();
       for (CheckSession session : sessions) {
-        boolean isComplete =
-            hasLostHistory
-                || Polling.pollUntil(
-                    TRANSFER_TIMEOUT,
-                    () -> session.sendUnrecorded(read).body().path("complete").asBoolean());
-        hasLostHistory |= !isComplete && !rebuilds.isEmpty();
+        histories.add(fetchHistory(session, key.getKey()));
+      }
+      keys.add(new KeyHistory(key.getKey(), key.getValue(), histories));
+    }
+    checkKeys(keys, mayBeLost, findings);
+  }
+
+  private static boolean isComplete(List<CheckSession> sessions, String key)
+      throws InterruptedException {
+    Call read = Call.of(Call.Kind.HISTORY, Table.AUDITS, key);
+    for (CheckSession session : sessions) {
+      if (!session.sendUnrecorded(read).body().path("complete").asBoolean()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static SiteHistory fetchHistory(CheckSession session, String key)
+      throws IOException, InterruptedException {
+    JsonNode pages =
+        session.fetchPages(List.of(Call.of(Call.Kind.HISTORY, Table.AUDITS, key))).requireBody();
+    return new SiteHistory(
+        pages.findValues("entries").stream().flatMap(JsonNode::valueStream).toList(),
+        pages.findValues("pending_sites").stream()
+            .flatMap(JsonNode::valueStream)
+            .map(JsonNode::asText)
+            .collect(Collectors.toSet()));
+  }
+
+  /**
+   * Requires complete histories, except that they may name as pending a site of which some key
+   * lacks an entry.
+   *
+   * @param mayBeLost whether the site of a write has lost its disks since the write started
+   */
+  static void checkKeys(List<KeyHistory> keys, Predicate<Write> mayBeLost, Findings findings) {
+    Set<String> lostSites = new HashSet<>();
+    keys.forEach(key -> lostSites.addAll(checkKey(key, mayBeLost, findings)));
+    for (KeyHistory key : keys) {
+      for (SiteHistory history : key.histories()) {
         findings.check(
             Guarantee.HISTORY,
-            isComplete || hasLostHistory,
-            () -> "site=%d never completes key=%s".formatted(session.getSite(), read.target()));
-        histories.add(
-            session.fetchPages(List.of(read)).requireBody().findValues("entries").stream()
-                .flatMap(JsonNode::valueStream)
-                .toList());
+            lostSites.containsAll(history.pendingSites()),
+            () ->
+                "key=%s never completes: pending_sites=%s, but only the sites %s have lost entries"
+                    .formatted(key.key(), history.pendingSites(), lostSites));
       }
-      checkKey(keyWrites, histories, mayBeLost, findings);
     }
   }
 
-  /** The history of a write may be lost with its site, if only a catch-up had brought the write. */
-  static void checkKey(
-      Collection<Write> keyWrites,
-      List<List<JsonNode>> histories,
-      Predicate<Write> mayBeLost,
-      Findings findings) {
-    String key = keyWrites.iterator().next().key();
+  /** Returns the sites with a lost entry. Every site must report such a loss for this key. */
+  private static Set<String> checkKey(
+      KeyHistory key, Predicate<Write> mayBeLost, Findings findings) {
     findings.check(
         Guarantee.HISTORY,
-        new HashSet<>(histories).size() == 1,
-        () -> "the sites have different histories of key=" + key);
+        key.histories().stream().map(SiteHistory::entries).distinct().count() == 1,
+        () -> "the sites have different histories of key=" + key.key());
     Multiset<String> values = HashMultiset.create();
-    for (JsonNode entry : histories.getFirst()) {
+    for (JsonNode entry : key.histories().getFirst().entries()) {
       values.add(entry.at("/changes/0/after").asText());
     }
     boolean mayBeErased =
-        keyWrites.stream()
+        key.writes().stream()
             .anyMatch(each -> each.value() == null && each.outcome() != Outcome.REFUSED);
-    for (Write write : keyWrites) {
-      boolean isRequired = write.outcome() == Outcome.OK && !mayBeErased && !mayBeLost.test(write);
+    Set<String> lostSites = new HashSet<>();
+    for (Write write : key.writes()) {
       int count = write.value() == null ? 0 : values.count(write.value());
+      boolean isMissing = count == 0 && write.outcome() == Outcome.OK && !mayBeErased;
+      String siteName = "site" + write.site();
+      boolean isLost =
+          isMissing
+              && mayBeLost.test(write)
+              && key.histories().stream().allMatch(each -> each.pendingSites().contains(siteName));
+      if (isLost) {
+        lostSites.add(siteName);
+      }
       findings.check(
           Guarantee.HISTORY,
           write.value() == null
               ? write.outcome() != Outcome.OK || values.isEmpty()
-              : count >= (isRequired ? 1 : 0)
-                  && count <= (write.outcome() == Outcome.REFUSED ? 0 : 1),
+              : (!isMissing || isLost) && count <= (write.outcome() == Outcome.REFUSED ? 0 : 1),
           () -> "the history has %d entries, and %d of %s".formatted(values.size(), count, write));
     }
+    return lostSites;
   }
 }
