@@ -272,6 +272,18 @@ final class HistoryScenarioTest {
   }
 
   @Test
+  void shorterRetentionDoesNotHideLostHistory() {
+    loseHistory();
+    sites.call(1, new Request.PutTable(TABLE, null, null, 10));
+    sites.call(1, new Request.PutTable(TABLE, null, null, 1));
+
+    setClockOffsets(Duration.ofDays(3));
+    assertThat(readHistory(1, "hot").isComplete()).isFalse();
+    setClockOffsets(Duration.ofDays(12));
+    assertThat(readHistory(1, "hot").isComplete()).isTrue();
+  }
+
+  @Test
   @ExpectedToFail("the sites do not know the jobs of the lost entries")
   void lostHistoryDoesNotAffectALaterJob() {
     loseHistory();

@@ -58,6 +58,10 @@ record CatalogChange(
     }
     Integer days = request.historyDays();
     if (days != null && (existing == null || existing.historyDays() != days)) {
+      if (existing != null && existing.historyDays() > 0) {
+        int maxDays = Math.max(existing.historyDays(), days);
+        changes.add(put(Catalog.getRetentionKey(existing, maxDays), Value.from(List.of())));
+      }
       changes.add(put(Catalog.getHistoryKey(request.table()), Value.from(List.of(days))));
     }
     return changes;

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * history/TABLE     [days]
  * generation/TABLE/N []
  * former/TABLE      [actor, ...]
+ * retention/TABLE/GENERATION/DAYS []
  * copy/TABLE/SOURCE []
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
@@ -47,6 +48,7 @@ public final class Catalog {
    *
    * @param generation counts the dropped tables of this name, whose history it does not inherit
    * @param formerActors the incarnations that had been retired when the name was first declared
+   * @param maxHistoryDays the longest retention that an entry of this generation may have
    */
   public record Table(
       String name,
@@ -54,9 +56,10 @@ public final class Catalog {
       Map<FieldPath, FieldType> fieldTypes,
       int historyDays,
       int generation,
-      List<Integer> formerActors) {
+      List<Integer> formerActors,
+      int maxHistoryDays) {
     public Table(String name, boolean requiresContext) {
-      this(name, requiresContext, Map.of(), 0, 0, List.of());
+      this(name, requiresContext, Map.of(), 0, 0, List.of(), 0);
     }
 
     public CurieException createHistoryError() {
@@ -88,6 +91,7 @@ public final class Catalog {
   private final Map<String, Integer> historyDaysByTable = new HashMap<>();
   private final Map<String, Integer> generationsByTable = new HashMap<>();
   private final Map<String, List<Integer>> formerActorsByTable = new HashMap<>();
+  private final Map<String, Integer> maxHistoryDaysByTable = new HashMap<>();
   private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
   private final List<String> droppedTables = new ArrayList<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
@@ -136,6 +140,11 @@ public final class Catalog {
               key[1], items.stream().map(item -> Math.toIntExact(item.asLong())).toList());
       case "generation" -> generationsByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
       case "history" -> historyDaysByTable.put(key[1], Math.toIntExact(items.getFirst().asLong()));
+      case "retention" -> {
+        if (Integer.parseInt(key[2]) == getGeneration(key[1])) {
+          maxHistoryDaysByTable.merge(key[1], Integer.valueOf(key[3]), Math::max);
+        }
+      }
       case "table" ->
           tables.put(
               key[1],
@@ -145,7 +154,10 @@ public final class Catalog {
                   Map.of(),
                   historyDaysByTable.getOrDefault(key[1], 0),
                   getGeneration(key[1]),
-                  formerActorsByTable.getOrDefault(key[1], List.of())));
+                  formerActorsByTable.getOrDefault(key[1], List.of()),
+                  Math.max(
+                      historyDaysByTable.getOrDefault(key[1], 0),
+                      maxHistoryDaysByTable.getOrDefault(key[1], 0))));
       case "types" ->
           tables.computeIfPresent(
               key[1],
@@ -156,7 +168,8 @@ public final class Catalog {
                       parseTypes(items),
                       table.historyDays(),
                       table.generation(),
-                      table.formerActors()));
+                      table.formerActors(),
+                      table.maxHistoryDays()));
       case "drop" -> {
         if (items.isEmpty()) {
           droppedTables.add(key[1]);
@@ -296,6 +309,10 @@ public final class Catalog {
 
   public static String getFormerActorsKey(String table) {
     return "former/" + table;
+  }
+
+  public static String getRetentionKey(Table table, int days) {
+    return "retention/" + table.name() + "/" + table.generation() + "/" + days;
   }
 
   public static String getCopyKey(String table, String source) {

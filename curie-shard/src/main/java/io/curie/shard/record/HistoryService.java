@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens tokens) {
   static ReplicaRequest.HistoryScope createScope(Catalog.Table table) {
     return new ReplicaRequest.HistoryScope(
-        table.generation(), table.historyDays(), table.formerActors());
+        table.generation(), table.maxHistoryDays(), table.formerActors());
   }
 
   public void readHistory(Catalog.Table table, ReadHistory request, Consumer<Response> callback) {

@@ -332,7 +332,7 @@ public sealed interface ReplicaRequest {
   /**
    * Which entries belong to a table's history.
    *
-   * @param retentionDays the table's {@code history_days}
+   * @param retentionDays the table's longest {@code history_days}, or 0 if that is unknown
    * @param formerActors the incarnations that had ended before the table was created
    */
   @Encoded
