@@ -248,10 +248,6 @@ final class RequestDispatcher {
     credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
   }
 
-  void recordNewIndexes() {
-    indexSwitches.recordNewIndexes(catalogs.get());
-  }
-
   void recordBootstrapSetting(BootstrapSetting setting) {
     credentials.recordBootstrapSetting(
         catalogs.get().getCredentials(), siteClient.environment().address().node(), setting);

@@ -189,7 +189,6 @@ public final class RequestRouter {
         .schedulePoll();
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
-      environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::recordNewIndexes);
     }
   }
 

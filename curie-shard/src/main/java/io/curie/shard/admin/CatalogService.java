@@ -202,7 +202,7 @@ public final class CatalogService {
                     + " indexes, which is the maximum");
           }
           if (existing == null) {
-            switches.prepareCreation(catalog, index, applyAfterSuccess(change, callback));
+            switches.deleteRecords(catalog, index, applyAfterSuccess(change, callback));
           } else if (index.equals(existing)) {
             applyChanges(List.of(), callback);
           } else {

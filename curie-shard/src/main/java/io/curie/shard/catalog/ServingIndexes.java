@@ -9,14 +9,14 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The definition of each index that answers new queries in each incarnation, from these records of
- * the system table:
+ * The definition of each replaced index that answers new queries in each incarnation, from these
+ * records of the system table:
  *
  * <pre>serving/TABLE/NAME/ACTOR  [field, ...]</pre>
  *
- * <p>Each incarnation writes the first definition that it sees, and each successor once it has
- * built it. A replacement writes the former definition as the {@linkplain Catalog#FALLBACK_FIELD
- * fallback} of those that have no record yet. Without a record, the latest definition serves.
+ * <p>The site that first replaces an index writes its former definition as the {@linkplain
+ * Catalog#FALLBACK_FIELD fallback} of every incarnation. Each incarnation then writes the successor
+ * once it has built it. Without a record, the latest definition serves.
  */
 public final class ServingIndexes {
   static final String KIND = "serving";

@@ -384,7 +384,7 @@ public final class CatalogCache {
 
   private void defineIndexes() {
     indexedActor = directory.hasLayout() ? directory.getLayout().actor() : null;
-    indexBuilder.setDefinitions(catalog, indexedActor);
+    indexBuilder.setDefinitions(catalog, indexedActor, hasBeenRead() && !hasExpired());
   }
 
   private void finishRefresh(boolean isCurrent) {

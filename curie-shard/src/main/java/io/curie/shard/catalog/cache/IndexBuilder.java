@@ -45,7 +45,7 @@ public final class IndexBuilder {
    * Each index takes a share of the posting buffer and of each write, so those of a dropped table
    * are built again if it returns. They stay only while this shard has rows of it.
    */
-  void setDefinitions(Catalog catalog, @Nullable Integer actor) {
+  void setDefinitions(Catalog catalog, @Nullable Integer actor, boolean isContinuous) {
     Set<String> dropped = Set.copyOf(catalog.getDroppedTables());
     Set<IndexDefinition> retained = new HashSet<>(indexes.getDefinitions());
     retained.removeIf(index -> !dropped.contains(index.table()));
@@ -57,7 +57,7 @@ public final class IndexBuilder {
         catalog.getIndexes().stream()
             .filter(index -> !dropped.contains(index.table()) || retained.contains(index))
             .toList();
-    replaced.setDefinitions(definitions, catalog.getServingIndexes(), actor);
+    replaced.setDefinitions(definitions, catalog.getServingIndexes(), actor, isContinuous);
     applyDefinitions();
   }
 

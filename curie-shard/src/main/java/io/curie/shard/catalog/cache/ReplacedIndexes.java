@@ -90,12 +90,37 @@ public final class ReplacedIndexes {
     return first.table().equals(second.table()) && first.name().equals(second.name());
   }
 
-  /** {@code actor} is null until the shard has a layout. */
+  /**
+   * Two sites that create one name concurrently write no record. A shard that has missed no switch
+   * then keeps the definition that it has served.
+   */
+  private @Nullable IndexDefinition findUnrecordedPredecessor(
+      IndexDefinition index, boolean isContinuous) {
+    return definitions.stream()
+        .filter(former -> isContinuous ? hasSameName(former, index) : former.equals(index))
+        .map(former -> predecessorsBySuccessor.getOrDefault(former, former))
+        .filter(indexes::isReady)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Applies a new copy of the catalog.
+   *
+   * @param actor null until the shard has a layout
+   * @param isContinuous whether the previous copy has not expired
+   */
   void setDefinitions(
-      List<IndexDefinition> latest, ServingIndexes serving, @Nullable Integer actor) {
+      List<IndexDefinition> latest,
+      ServingIndexes serving,
+      @Nullable Integer actor,
+      boolean isContinuous) {
     Map<IndexDefinition, IndexDefinition> predecessors = new LinkedHashMap<>();
     for (IndexDefinition index : latest) {
       IndexDefinition inForce = actor == null ? null : serving.findServing(index, actor);
+      if (inForce == null) {
+        inForce = findUnrecordedPredecessor(index, isContinuous);
+      }
       if (inForce != null && !inForce.equals(index)) {
         predecessors.put(index, inForce);
       }
