@@ -99,7 +99,8 @@ final class HistoryLeader {
     return state.getRows().getPhase() == StagedRows.Phase.TRANSFERRING
         && (catchUp == null
             || catchUp.isRestore()
-            || streams.getLink(catchUp.sourceSite()).isUsable());
+            || streams.getLinks().stream()
+                .anyMatch(link -> link.getSite() == catchUp.sourceSite() && link.isUsable()));
   }
 
   private HistoryPull openPull(HistoryGap gap, boolean isGivenUp) {
