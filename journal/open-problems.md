@@ -14,6 +14,9 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Weak tests
 
+- `LiveValuesPropertyTest` allows, but does not require, the increments that a concurrent form has confirmed. `ProtectedWritePropertyTest` ignores the bases of forms.
+- `mayBeRecommitted` still turns off four of the simulator's checks for batches in a rollback's image.
+- Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
 - No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
@@ -42,8 +45,9 @@ None of these has been reproduced with a control, and none has a test.
 - The hidden history rows of an aborted restore stay on disk, and could become visible if another branch gets their dots. If a restoring site is lost after only some peers have fetched its entries, the others may keep reporting them as missing.
 - After the loss of all sites, a scheduled backup of the empty cluster becomes the latest, so `backup restore` changes nothing and exits with 0. A salvage's tokens are then valid at once, although a revocation may have been lost.
 - `restore-table` accepts its source as the target, and then brings back deleted records. A restore or rejoin does not compare the resulting records. One damaged salvage of a running site blocks a rejoin.
-- The command of 0.3.1 fails against nodes of 0.3.0 with a decoding error, and a salvage stops the site first. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
+- `backup create` of 0.3.1 fails against nodes of 0.3.0 with a decoding error. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
 - Seen by a fuzzer: the revert of a job that kept and then deleted a confirmed record restores it as marked. A marked record stays present, and empty, after a revert and the removal of its last field. A job that removes a counter and increments it to the same number is not undone, and a repeated revert later lowered that counter.
+- A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted. After a revert, the other of two values with equal event times can be displayed.
 - `ReturnTracker` and `as_of` use the coordinator's own clock. `SiteClock` trusts announcements that were queued during a pause.
 - No random workload of the simulator or of `curie check` sends a revert; only `RevertFaultTest` does. The reference model of reverts covers registers, elements and counters.
 
@@ -60,7 +64,7 @@ None of these has been reproduced with a control, and none has a test.
 - A write to another region's erased key gets 410, which shows the erasure. A regional token's delete of an absent key can use up another writer's idempotency key for that record. A bulk continues after its token's revocation once one operation was accepted.
 - A user whose reading and writing groups hide different fields gets the reading group's from multi-gets, scans and national queries, so their contexts do not cover the others.
 - No test compares the responses of two clusters that differ only in what a token may not see.
-- Java's `revertJob` reports the failure of a later page as not applied, and Python's drops the earlier results. Java sorts a `CopyOnWriteArraySet`. The three clients share no set of fault scenarios.
+- Java's `revertJob` reports the failure of a later page as not applied, and Python's drops the earlier results. The three clients share no set of fault scenarios.
 - An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
 - A conflict of types is ordered by time only while one of its values has an event time.
 
