@@ -31,9 +31,7 @@ final class LogRetention {
         snapshotSenders.spoolLaggedEntries(replica, groupBytes, retainedBytes > budgetBytes);
       }
       if (retainedBytes > budgetBytes) {
-        Leader leader = replica.raft.getLeader();
-        long maxIndex = leader == null ? Long.MAX_VALUE : leader.getCompactableIndex();
-        replica.raft.getLog().compact(Math.min(maxIndex, replica.findRetainedStart(groupBytes)));
+        replica.raft.getLog().compact(replica.findRetainedStart(groupBytes));
       }
     }
   }
