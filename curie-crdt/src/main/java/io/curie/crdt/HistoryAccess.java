@@ -18,22 +18,31 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryAccess {
   /**
    * A value within a limit. It was present for each write that observed its {@code dot}, and that a
-   * site had applied while it still had the value.
+   * site had applied while it still had the value, unless the write's site had discarded it.
    *
+   * @param valueHash see {@link DiscardedValues}, also for {@code fieldHash}
    * @param presentSequences what that site had applied, or null if the record has the value now
    */
   @Encoded
-  public record Anchor(Dot dot, @Nullable VersionVector presentSequences) {
-    boolean wasPresentFor(RecordedWrite write) {
+  public record Anchor(
+      Dot dot,
+      @Encoded.Fixed int valueHash,
+      @Encoded.Fixed int fieldHash,
+      @Nullable VersionVector presentSequences) {
+    boolean wasPresentFor(RecordedWrite write, DiscardedValues discarded) {
       return dot.isCoveredBy(write.sequences())
-          && (presentSequences == null || presentSequences.covers(write.sequences()));
+          && (presentSequences == null || presentSequences.covers(write.sequences()))
+          && !discarded.containsValue(valueHash, fieldHash);
     }
 
     Anchor limitTo(VersionVector appliedSequences) {
-      return presentSequences == null ? new Anchor(dot, appliedSequences) : this;
+      return presentSequences == null
+          ? new Anchor(dot, valueHash, fieldHash, appliedSequences)
+          : this;
     }
   }
 
+  private final CrdtRecord record;
   private final Restriction restriction;
   private final List<List<Anchor>> anchorsByLimit = new ArrayList<>();
 
@@ -44,6 +53,7 @@ public final class HistoryAccess {
   public HistoryAccess(
       Restriction restriction, CrdtRecord record, @Nullable List<List<Anchor>> anchors) {
     this.restriction = restriction;
+    this.record = record;
     boolean isAllowed = new RecordAccess(restriction).allowsRecord(record);
     for (Restriction.Limit limit : restriction.limits()) {
       List<Anchor> found = List.of();
@@ -92,9 +102,13 @@ public final class HistoryAccess {
   }
 
   /** Moves {@code anchors} to before {@code write}, and returns whether that meets the limit. */
-  private static boolean followAnchors(
+  private boolean followAnchors(
       Restriction.Limit limit, List<Anchor> anchors, RecordedWrite write, WriteEffect effect) {
-    if (anchors.stream().noneMatch(anchor -> anchor.wasPresentFor(write))) {
+    DiscardedValues discarded =
+        effect.details() == null
+            ? DiscardedValues.estimate(record, write)
+            : effect.details().discardedValues();
+    if (anchors.stream().noneMatch(anchor -> anchor.wasPresentFor(write, discarded))) {
       return false;
     }
     for (Slot slot :
@@ -106,7 +120,7 @@ public final class HistoryAccess {
     }
     return !write.isEffectOmitted()
         && (write.operation() == Operation.CREATE
-            || anchors.stream().anyMatch(anchor -> anchor.wasPresentFor(write)));
+            || anchors.stream().anyMatch(anchor -> anchor.wasPresentFor(write, discarded)));
   }
 
   /** An array is one register, so that of an ancestor can hold the limited field too. */
@@ -127,11 +141,16 @@ public final class HistoryAccess {
     var access = new RecordAccess(new Restriction(List.of(limit), List.of()));
     List<Anchor> found = new ArrayList<>();
     for (Entry entry : entries) {
-      if (entry.getKind() == EntryKey.REGISTER || entry.getKind() == EntryKey.ELEMENT) {
+      if (DiscardedValues.isValue(entry)) {
         Delta delta =
             Delta.create(entry.stamp(), VersionVector.EMPTY, List.of(), List.of(entry), List.of());
         if (access.allowsRecord(CrdtRecord.EMPTY.apply(delta))) {
-          found.add(new Anchor(entry.getDot(), presentSequences));
+          found.add(
+              new Anchor(
+                  entry.getDot(),
+                  DiscardedValues.hashValue(entry),
+                  DiscardedValues.hashField(entry),
+                  presentSequences));
         }
       }
     }

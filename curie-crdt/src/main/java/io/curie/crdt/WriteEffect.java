@@ -37,12 +37,14 @@ record WriteEffect(
    * @param unchanged the sorted entries of the unchanged slots that give the changed ones their
    *     meaning: those of the record's existence, of a conflict, and of a replaced object
    * @param oldestWriteId for a revert, the id of the oldest write of the job that it has read
+   * @param discardedValues those of the whole record, before or after the write
    */
   record Details(
       boolean wasMarked,
       List<byte[]> discardedPaths,
       List<Entry> unchanged,
-      @Nullable String oldestWriteId) {}
+      @Nullable String oldestWriteId,
+      DiscardedValues discardedValues) {}
 
   /** Reports an effect with more entries than its reader may hold. */
   static final class TooManyEntriesException extends RuntimeException {
@@ -126,7 +128,8 @@ record WriteEffect(
             oldRecord.isDeletedConcurrently(),
             EntryKey.sortPrefixes(discardedPaths),
             unchanged,
-            oldestWriteId);
+            oldestWriteId,
+            DiscardedValues.collect(oldRecord, newRecord));
     return new WriteEffect(effect.before, effect.after, effect.clearedPrefixes, details);
   }
 
@@ -201,6 +204,7 @@ record WriteEffect(
       writer.writeList(details.discardedPaths, (path, output) -> output.writeBytes(path));
       Fragments.encodeList(details.unchanged, sequences, writer, tables);
       writer.writeNullable(details.oldestWriteId, (id, output) -> output.writeString(id));
+      details.discardedValues.encode(writer);
     }
     return writer.toByteArray();
   }
@@ -217,7 +221,8 @@ record WriteEffect(
                 reader.readBoolean(),
                 reader.readList(ByteReader::readBytes),
                 decodeEntries(reader, sequences, maxEntryCount - before.size() - after.size()),
-                reader.readNullable(ByteReader::readString))
+                reader.readNullable(ByteReader::readString),
+                DiscardedValues.decode(reader))
             : null;
     return new WriteEffect(before, after, clearedPrefixes, details);
   }

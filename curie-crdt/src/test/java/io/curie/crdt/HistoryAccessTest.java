@@ -3,15 +3,21 @@ package io.curie.crdt;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HistoryAccessTest {
   @Test
@@ -65,13 +71,13 @@ final class HistoryAccessTest {
         .containsExactly("street", "note");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a discarded value that returns counts as present all along",
-      withExceptions = AssertionError.class)
-  void hidesWritesThatFollowedADiscardOfTheRegion() {
+  @ParameterizedTest(name = "isVersion4={0}")
+  @ValueSource(booleans = {false, true})
+  void hidesWritesThatFollowedADiscardOfTheRegion(boolean isVersion4) {
     var north = new HistoryReplica(0);
     var south = new HistoryReplica(1);
+    north.isVersion4 = isVersion4;
+    south.isVersion4 = isVersion4;
     north.update("create", builder().set("region", "north"));
     south.update("create", builder().set("region", "south"));
     north.converge(south);
@@ -85,18 +91,119 @@ final class HistoryAccessTest {
         .doesNotContain("secret");
   }
 
+  @Test
+  void discardOfAnotherValueOrFieldHidesNoWrite() {
+    var north = new HistoryReplica(0);
+    var south = new HistoryReplica(1);
+    north.update("create", builder().set("region", "north").set("status", "open"));
+    south.update("create", builder().set("region", "south").set("status", "closed"));
+    north.converge(south);
+    discardRegion(north, "south");
+    discardValue(north, "discard", "status", "open");
+    north.update("note", builder().set("note", 1));
+
+    assertThat(north.listEntries(limitToNorth("region")))
+        .map(HistoryEntry::job)
+        .containsExactly("note", "discard", "discard", "create");
+  }
+
+  @Test
+  void hidesWritesThatFollowedManyDiscards() {
+    var north = new HistoryReplica(0);
+    var south = new HistoryReplica(1);
+    north.update("create", builder().set("region", "north"));
+    south.update("create", builder().set("region", "south"));
+    for (int index = 0; index < 300; index++) {
+      north.update("field", builder().set("form.field" + index, "a"));
+      south.update("field", builder().set("form.field" + index, "b"));
+    }
+    north.converge(south);
+    for (int index = 0; index < 300; index++) {
+      discardValue(south, "field", "form.field" + index, "a");
+    }
+    south.update("shared", builder().set("note", 1));
+    discardRegion(north, "south");
+    discardRegion(south, "north");
+    south.update("secret", builder().set("note", 2));
+    north.converge(south);
+
+    assertThat(north.listEntries(limitToNorth("region")))
+        .map(HistoryEntry::job)
+        .contains("shared")
+        .doesNotContain("secret");
+  }
+
+  @Test
+  void showsOnlyWritesOfARecordThatWasAccessibleInTheirSite() {
+    Restriction restriction = limitToNorth("region");
+    var access = new RecordAccess(restriction);
+    int shownCount = 0;
+    for (int seed = 0; seed < 1500; seed++) {
+      var random = new Random(seed * 0x9E3779B97F4A7C15L);
+      var sites = List.of(new HistoryReplica(0), new HistoryReplica(1), new HistoryReplica(2));
+      Set<String> accessibleJobs = new HashSet<>();
+      for (int step = 0; step < 40; step++) {
+        HistoryReplica site = sites.get(random.nextInt(sites.size()));
+        if (random.nextInt(4) == 0) {
+          site.converge(sites.get(random.nextInt(sites.size())));
+          List<String> jobs =
+              site.listEntries(restriction).stream().map(HistoryEntry::job).toList();
+          assertThat(jobs).as("seed=%d", seed).isSubsetOf(accessibleJobs);
+          shownCount += jobs.size();
+          continue;
+        }
+        boolean wasAccessible =
+            !site.replica.record.isPresent() || access.allowsRecord(site.replica.record);
+        try {
+          writeRandomly(site, step, random);
+        } catch (CurieException e) {
+          assertThat(e.getCode()).isIn(ErrorCode.PRECONDITION_FAILED, ErrorCode.TYPE_MISMATCH);
+        }
+        if (wasAccessible && access.allowsRecord(site.replica.record)) {
+          accessibleJobs.add("job" + step);
+        }
+      }
+    }
+    assertThat(shownCount).isGreaterThan(10_000);
+  }
+
+  private static void writeRandomly(HistoryReplica site, int step, Random random) {
+    String job = "job" + step;
+    String region = random.nextBoolean() ? "north" : "south";
+    RecordBody body = site.read();
+    if (body != null && !body.conflicts().isEmpty() && random.nextInt(3) > 0) {
+      var field = FieldPath.of("region");
+      List<RecordBody.Candidate> candidates = body.conflicts().getOrDefault(field, List.of());
+      if (!candidates.isEmpty()) {
+        discardValue(
+            site, job, "region", candidates.get(random.nextInt(candidates.size())).value());
+        return;
+      }
+    }
+    switch (random.nextInt(12)) {
+      case 0, 1, 2, 3 -> site.update(job, builder().set("region", region));
+      case 4 -> site.update(job, builder().add("region", region));
+      case 5 -> site.update(job, builder().unset("region"));
+      default -> site.update(job, builder().set("note", step));
+    }
+  }
+
   private static void discardRegion(HistoryReplica site, String region) {
-    var field = FieldPath.of("region");
+    discardValue(site, "discard", "region", region);
+  }
+
+  private static void discardValue(HistoryReplica site, String job, String name, Object value) {
+    var field = FieldPath.parse(name);
     List<String> ids =
         RecordBody.fromBytes(site.replica.record.render(null, Replica.SITE_NAMES))
             .conflicts()
             .get(field)
             .stream()
-            .filter(candidate -> candidate.value().equals(Value.of(region)))
+            .filter(candidate -> candidate.value().equals(Value.from(value)))
             .map(RecordBody.Candidate::id)
             .toList();
     site.write(
-        "discard",
+        job,
         Mutation.of(builder().discard(field, ids).context(new byte[0]).build()),
         site.replica.getContext());
   }
