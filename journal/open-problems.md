@@ -9,8 +9,6 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 - 10005271 and 10005682 at ff665730, and 7400007 at 036afd03: a [backlog of batches](atomic-batches.md#what-the-queue-does-not-fix) gets `overloaded`, or delays a multi-get. The queue made the multi-gets' wait longer.
 - 11002067 and 11002593 at 26c83efd fail with the same message as 10005271, and were not traced.
 - 12100002, and 6045 with `-DrecordHistory=true -DsiteOperationProbability=1`, at df4c92d8: the same backlog. The median batch's latency rises to 2 or 3 s within seconds, at 7 to 21 batches a second. In 0.3.0, 12100002 passed that phase with a batch of 3.6 s, against the limit of 4 s. At eight loads near the capacity, `BatchContentionBenchmark` gave a longest batch of 1.7 to 4.0 s in 0.3.0 and 1.7 to 3.5 s at df4c92d8. So the order by epochs did not cause the backlog. Multi-gets that pass batches may add to it: without that rule, the longest batch of 12100002 took 2.2 s, in one run that was stopped after that phase.
-- 13000117 at 7f21c381: a learner was promoted while one of three voters was down, so each commit needed it. It had index 2281 of 2284 committed entries, and the leader then compacted its log to 2283. The partition committed nothing during the snapshot that followed, and a batch held the site's epoch open. The promotion and the compaction are those of 0.3.0. The seed retains 4.7 KB of log and spools none. It passes if `LogRetention` keeps the entries that a majority of the responsive voters needs. Refusing to promote a learner that lacks compacted entries closes a second way into that state, but did not help this seed. The fix has not passed the whole simulator suite, so it is a [known issue](../docs/known-issues.md#replication).
-- Commit 16d265e1 has a fix for the stall of seed 13000117, with which that seed and its two tests pass. It is reverted until `SlowStoreTest` and an independent tester have tried it.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
 ## Weak tests

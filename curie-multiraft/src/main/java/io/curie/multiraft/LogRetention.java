@@ -31,7 +31,9 @@ final class LogRetention {
         snapshotSenders.spoolLaggedEntries(replica, groupBytes, retainedBytes > budgetBytes);
       }
       if (retainedBytes > budgetBytes) {
-        replica.raft.getLog().compact(replica.findRetainedStart(groupBytes));
+        Leader leader = replica.raft.getLeader();
+        long maxIndex = leader == null ? Long.MAX_VALUE : leader.getCompactableIndex();
+        replica.raft.getLog().compact(Math.min(maxIndex, replica.findRetainedStart(groupBytes)));
       }
     }
   }

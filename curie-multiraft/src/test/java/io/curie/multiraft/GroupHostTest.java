@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
 final class GroupHostTest {
@@ -223,9 +222,6 @@ final class GroupHostTest {
 
   /** One of the four voters is down, so the group commits nothing while the new one lags. */
   @Test
-  @ExpectedToFail(
-      value = "the leader compacts entries that a voter lacks, although commits need it",
-      withExceptions = AssertionError.class)
   void retainsEntriesThatANeededVoterLacks() {
     third.crash();
     Group<Integer> leader = first.getGroup(GROUP);

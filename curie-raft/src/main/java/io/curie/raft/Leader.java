@@ -96,6 +96,18 @@ public final class Leader implements Role {
     return maxBytes;
   }
 
+  /**
+   * Returns how far the log may be compacted without making the next commit wait for a snapshot.
+   * That is below the commit index only while commits need a lagging voter, so the retained entries
+   * do not grow.
+   */
+  public long getCompactableIndex() {
+    long index =
+        getQuorumValue(
+            local.log.getLastIndex(), voter -> voter.isResponsive() ? voter.getMatchIndex() : 0);
+    return index > 0 && index >= local.log.getBaseIndex() ? index : local.log.getLastIndex();
+  }
+
   /** Returns whether {@code node} responds but cannot be served from the log. */
   public boolean needsSnapshot(int node) {
     Replicator replicator = findReplicator(node);
@@ -133,11 +145,18 @@ public final class Leader implements Role {
         && changeMembership(current.voters(), addNode(current.learners(), node));
   }
 
-  /** Makes the caught-up learner {@code node} a voter, and returns whether the change started. */
+  /**
+   * Makes the caught-up learner {@code node} a voter, and returns whether the change started. The
+   * log must hold every entry that it has not acknowledged: if another voter is down, commits need
+   * the new one, and would wait for a snapshot after one lost append.
+   */
   public boolean promoteLearner(int node) {
     Membership current = local.getMembership();
+    Replicator learner = findReplicator(node);
     return !current.isVoter(node)
-        && isCaughtUp(node)
+        && learner != null
+        && learner.isCaughtUp()
+        && learner.getMatchIndex() >= local.log.getBaseIndex()
         && changeMembership(addNode(current.voters(), node), removeNode(current.learners(), node));
   }
 

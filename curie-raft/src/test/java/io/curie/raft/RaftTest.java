@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives node 0 of the group {0, 1, 2} message by message, through interleavings that are rare. */
 final class RaftTest implements RaftHost {
@@ -276,9 +275,6 @@ final class RaftTest implements RaftHost {
 
   /** Node 2 is down, so a group of four voters could not commit during node 3's snapshot. */
   @Test
-  @ExpectedToFail(
-      value = "a learner counts as caught up although the log lacks entries that it may need",
-      withExceptions = AssertionError.class)
   void learnerIsNotPromotedWhileItLacksCompactedEntries() {
     Leader leader = becomeLeader();
     acknowledge(1, 1, 0, false);
