@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries and counts whose terms, lists or groups are large. */
 final class LargeQueryTest {
@@ -170,9 +169,6 @@ final class LargeQueryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a round renders all its multi-gets in one event",
-      withExceptions = AssertionError.class)
   void burstOfMultiGetsIsRenderedInBoundedSteps() {
     List<String> keys = IntStream.range(0, 10).mapToObj(index -> "k" + index).toList();
     keys.forEach(key -> site.update(key, Update.builder().set("notes", "x".repeat(20_000))));
@@ -194,5 +190,34 @@ final class LargeQueryTest {
 
     // That allows each of the five nodes a whole multi-get of 200 KB in one event.
     assertThat(Collections.max(readCounts)).isLessThanOrEqualTo(5 * keys.size());
+  }
+
+  @Test
+  void burstOfQueriesWithFieldsIsRenderedInBoundedSteps() {
+    List<String> keys = IntStream.range(0, 10).mapToObj(index -> "k" + index).toList();
+    keys.forEach(
+        key -> site.update(key, Update.builder().set("a", 1).set("notes", "x".repeat(20_000))));
+    var query =
+        new Request.Query(
+            TABLE,
+            "ab",
+            Where.equal("a", 1),
+            Order.ASCENDING,
+            10,
+            null,
+            List.of(FieldPath.of("notes")));
+    List<List<Response>> calls =
+        IntStream.range(0, 100).mapToObj(_ -> site.submit(0, query)).toList();
+
+    for (int iteration = 0; iteration < 1000; iteration++) {
+      site.recordReadCount = 0;
+      site.pauseFor(Duration.ofMillis(3));
+      site.scheduler.runTasks();
+      assertThat(site.recordReadCount).isLessThanOrEqualTo(5 * keys.size());
+    }
+
+    assertThat(calls)
+        .allSatisfy(
+            call -> assertThat(((Response.QueryPage) call.getFirst()).keys()).isEqualTo(keys));
   }
 }

@@ -63,10 +63,10 @@ final class MultiGetTest {
     RecordStamp stamp = RecordStamp.of(replica, key, replica.getRecord(key));
 
     single.update("other", Update.builder().set("step", 1));
-    assertThat(stamp.isCurrent(replica, key)).isTrue();
+    assertThat(stamp.isCurrent(replica, key, replica.getRecord(key))).isTrue();
 
     single.update("a", Update.builder().set("step", 1));
     single.execute(new Request.DeleteRecord(TABLE, "a", null, null), Response.Written.class);
-    assertThat(stamp.isCurrent(replica, key)).isFalse();
+    assertThat(stamp.isCurrent(replica, key, replica.getRecord(key))).isFalse();
   }
 }

@@ -277,27 +277,35 @@ public final class QueryExecutor {
       if (readsRecords) {
         uncertainHits.set(0, hits.size());
       }
-      // After a delay the records may have changed, and the replicas may be gone. A get also waits
-      // for the disk without blocking the shard.
-      if (uncertainHits.isEmpty()
-          || (!needsBarrier && !isDelayed && areInMemory(hits, uncertainHits))) {
-        call.accept(
-            ReplicaCall.catchFailure(() -> collectRows(query, page, uncertainHits, replicas)));
+      if (uncertainHits.isEmpty()) {
+        call.accept(collectRows(query, page, uncertainHits, replicas));
         return;
       }
+      // After a delay the records may have changed, and the replicas may be gone. A get also waits
+      // for the disk without blocking the shard.
+      boolean isReadable = !needsBarrier && !isDelayed && areInMemory(hits, uncertainHits);
+      RenderQueue renderQueue = readBatcher.getRenderQueue();
       Reservation reservation = indexTasks.createReservation();
-      Failure refusal = reservation.tryAdd(page.getHeldBytes());
+      Failure refusal =
+          isReadable && renderQueue.hasBudget() ? null : reservation.tryAdd(page.getHeldBytes());
       if (refusal != null) {
         call.accept(new ReplicaReply.Failed(refusal));
+        return;
+      }
+      var read =
+          new RenderQueue.Read(
+              source.getClass(),
+              uncertainHits.stream()
+                  .mapToObj(hits::get)
+                  .map(hit -> new PartitionKey(hit.partition(), hit.key()))
+                  .toList(),
+              call::isCancelled,
+              reservation.releaseBefore(call));
+      if (isReadable) {
+        renderQueue.submitRead(
+            read, replicas::get, () -> collectRows(query, page, uncertainHits, replicas));
       } else {
-        readBatcher.readKeys(
-            uncertainHits.stream()
-                .mapToObj(hits::get)
-                .map(hit -> new PartitionKey(hit.partition(), hit.key()))
-                .toList(),
-            reservation.releaseBefore(call),
-            current ->
-                ReplicaCall.catchFailure(() -> collectRows(query, page, uncertainHits, current)));
+        readBatcher.readKeys(read, current -> collectRows(query, page, uncertainHits, current));
       }
     }
 
@@ -316,7 +324,10 @@ public final class QueryExecutor {
           rows.add(new Row(hit, null));
           continue;
         }
-        CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
+        CrdtRecord record =
+            readBatcher
+                .getRenderQueue()
+                .chargeRecord(current.get(hit.partition()).getRecord(hit.key()));
         if (isSelected(record, query.getTermQuery()::matches)) {
           add(hit, record, current.get(hit.partition()));
         } else {

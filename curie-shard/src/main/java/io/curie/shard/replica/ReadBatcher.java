@@ -235,6 +235,7 @@ public final class ReadBatcher {
   private final BiConsumer<BitSet, RoundListener> roundStarter;
   private final int partitionCount;
   private final FreshnessCache cache;
+  private final RenderQueue renderQueue;
 
   /** The rounds that have not started, by their minimum epoch. */
   private final Map<Long, Round> nextRounds = new HashMap<>();
@@ -250,6 +251,7 @@ public final class ReadBatcher {
     clock = environment.clock();
     partitionCount = environment.cluster().partitionCount();
     cache = new FreshnessCache(partitionCount);
+    renderQueue = new RenderQueue(environment);
   }
 
   /** See {@link io.curie.partition.Partitions#setChangeListener}. */
@@ -264,11 +266,15 @@ public final class ReadBatcher {
   }
 
   /** Like {@link #read}, for a {@code reader} that reads only the records of {@code keys}. */
-  public void readKeys(
-      List<PartitionKey> keys,
-      Consumer<ReplicaReply> callback,
-      Function<Replicas, ReplicaReply> reader) {
-    awaitKeys(keys, callback, replicas -> callback.accept(reader.apply(replicas)));
+  void readKeys(RenderQueue.Read read, Function<Replicas, ReplicaReply> reader) {
+    awaitKeys(
+        read.keys(),
+        read.callback(),
+        replicas -> renderQueue.submitRead(read, replicas::get, () -> reader.apply(replicas)));
+  }
+
+  RenderQueue getRenderQueue() {
+    return renderQueue;
   }
 
   /** Like {@link #await}, for an {@code action} that reads only the records of {@code keys}. */

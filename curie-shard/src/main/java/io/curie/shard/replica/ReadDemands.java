@@ -21,7 +21,7 @@ public record ReadDemands(ReplyLimits limits) {
     return switch (request) {
       case ReplicaRequest.Restricted restricted -> estimateDemand(restricted.request());
       case ReplicaRequest.AtSnapshot read -> estimateSnapshotDemand(read.request());
-      // IndexTaskRunner charges the hits of a query, whose records are rendered in one event.
+      // IndexTaskRunner charges the hits of a query, whose records RenderQueue paces.
       case ReplicaRequest.ReadPage read ->
           read.source() instanceof PageSource.Matches
               ? Demand.NONE
@@ -37,7 +37,7 @@ public record ReadDemands(ReplyLimits limits) {
       // Each row has its stored record, its result, and the bodies of both.
       case ReplicaRequest.PreviewImports preview ->
           new Demand(preview.getClass(), 4 * estimateRecordBytes(preview.rows().size()));
-      // These read records only in the event that sends their reply.
+      // These read records only in the event that sends their reply; see RenderQueue.
       case ReplicaRequest.GetRecord _,
           ReplicaRequest.ReadRecords _,
           ReplicaRequest.CheckRecords _,

@@ -1,5 +1,7 @@
 package io.curie.shard.replica;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
@@ -20,6 +22,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Worker;
+import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.StampedRecord;
@@ -56,7 +59,8 @@ public final class RecordExecutor {
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
-  private final LargeGetQueue largeGets;
+  private final RenderQueue renderQueue;
+  private final Multiset<ReplicaRequest.GetRecord> largeGets;
   private final RandomGenerator random;
 
   public RecordExecutor(
@@ -68,7 +72,8 @@ public final class RecordExecutor {
       ReplyLimits limits) {
     clock = environment.clock();
     worker = environment.worker();
-    largeGets = new LargeGetQueue(environment);
+    renderQueue = readBatcher.getRenderQueue();
+    largeGets = HashMultiset.create();
     random = environment.random();
     this.monitor = monitor;
     this.partitions = partitions;
@@ -84,6 +89,7 @@ public final class RecordExecutor {
     monitor = shared.monitor;
     readBatcher = shared.readBatcher;
     limits = shared.limits;
+    renderQueue = shared.renderQueue;
     largeGets = shared.largeGets;
     random = shared.random;
     renderer = shared.renderer.withAccess(access);
@@ -168,22 +174,34 @@ public final class RecordExecutor {
             return;
           }
           // The cache may not hold a large record, so even measuring it can take long.
-          CrdtRecord record = largeGets.containsRequest(request) ? null : replica.borrowRecord(key);
+          boolean isKnownLarge = !largeGets.isEmpty() && largeGets.contains(request);
+          CrdtRecord record = isKnownLarge ? null : replica.borrowRecord(key);
           if (record == null || isLargeRead(record, request)) {
-            VersionVector sequences = replica.getSequences();
-            largeGets.addGet(request, () -> readAgain(replica, sequences, request), callback);
+            submitLargeGet(replica, request, callback);
           } else {
             callback.accept(renderReply(replica, record, request));
           }
         });
   }
 
-  /** A snapshot may have replaced the state since the barrier at {@code sequences}. */
-  private ReplicaReply readAgain(
-      Partition replica, VersionVector sequences, ReplicaRequest.GetRecord request) {
-    return replica.isIntact() && replica.getSequences().covers(sequences)
-        ? renderReply(replica, replica.getRecord(request.key().key()), request)
-        : createUnreadable(request.key());
+  private void submitLargeGet(
+      Partition replica, ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
+    largeGets.add(request);
+    renderQueue.submitRead(
+        new RenderQueue.Read(
+            request.getClass(),
+            List.of(request.key()),
+            CallClient.NEVER_CANCELLED,
+            reply -> {
+              largeGets.remove(request);
+              callback.accept(reply);
+            }),
+        _ -> replica,
+        () ->
+            renderReply(
+                replica,
+                renderQueue.chargeRecord(replica.getRecord(request.key().key())),
+                request));
   }
 
   private ReplicaReply renderReply(
@@ -256,11 +274,19 @@ public final class RecordExecutor {
         });
   }
 
-  public void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {
+  public void readRecords(ReplicaRequest.ReadRecords request, ReplicaCall call) {
+    // A hold defers writes and soon expires, so its read must not wait behind the others.
+    Class<?> kind =
+        request.holdId() == ReplicaRequest.ReadRecords.NO_HOLD
+            ? ReplicaRequest.ReadRecords.class
+            : ReplicaRequest.HoldWrites.class;
     readBatcher.readKeys(
-        request.keys(),
-        reply -> callback.accept(releaseHold(request, reply)),
-        replicas -> ReplicaCall.catchFailure(() -> render(request, replicas::get)));
+        new RenderQueue.Read(
+            kind,
+            request.keys(),
+            call::isCancelled,
+            reply -> call.accept(releaseHold(request, reply))),
+        replicas -> render(request, replicas::get));
   }
 
   /** Returns {@code reply}, or a refusal if the request's hold ended before the read. */
@@ -294,7 +320,7 @@ public final class RecordExecutor {
     long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
       Partition replica = replicas.apply(key.partition());
-      CrdtRecord record = replica.borrowRecord(key.key());
+      CrdtRecord record = renderQueue.chargeRecord(replica.borrowRecord(key.key()));
       storedBytes += record.getSizeBytes();
       if (storedBytes > maxStoredBytes) {
         return TOO_MANY_STORED_BYTES;
@@ -325,10 +351,9 @@ public final class RecordExecutor {
         .previewImports(request, call);
   }
 
-  public void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {
+  public void checkRecords(ReplicaRequest.CheckRecords request, ReplicaCall call) {
     readBatcher.readKeys(
-        request.keys(),
-        callback,
+        new RenderQueue.Read(request.getClass(), request.keys(), call::isCancelled, call),
         replicas -> new ReplicaReply.Checked(areUnchanged(request, replicas)));
   }
 
@@ -348,11 +373,12 @@ public final class RecordExecutor {
             new ReplicaReply.Checked(replicas.get(request.partition()).containsTip(request.tip())));
   }
 
-  private static boolean areUnchanged(
-      ReplicaRequest.CheckRecords request, ReadBatcher.Replicas replicas) {
+  private boolean areUnchanged(ReplicaRequest.CheckRecords request, ReadBatcher.Replicas replicas) {
     for (int index = 0; index < request.keys().size(); index++) {
       PartitionKey key = request.keys().get(index);
-      if (!request.stamps().get(index).isCurrent(replicas.get(key.partition()), key.key())) {
+      Partition replica = replicas.get(key.partition());
+      CrdtRecord record = renderQueue.chargeRecord(replica.borrowRecord(key.key()));
+      if (!request.stamps().get(index).isCurrent(replica, key.key(), record)) {
         return false;
       }
     }

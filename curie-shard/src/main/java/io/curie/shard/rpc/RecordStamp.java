@@ -26,9 +26,9 @@ public record RecordStamp(@Fixed long digest, long position, boolean wasLocked) 
         : new RecordStamp(0, partition.getChangePosition(), isLocked);
   }
 
-  /** Returns true only if {@code key} has not changed since it had this stamp. */
-  public boolean isCurrent(Partition partition, RecordKey key) {
-    RecordStamp current = of(partition, key, partition.borrowRecord(key));
+  /** Returns true only if {@code key}, which has {@code record}, is unchanged since this stamp. */
+  public boolean isCurrent(Partition partition, RecordKey key, CrdtRecord record) {
+    RecordStamp current = of(partition, key, record);
     if (digest == current.digest && position == current.position) {
       return true;
     }

@@ -1,0 +1,110 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.Partition;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Scheduler;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the records that a shard reads in one iteration for the reads that take a single step, so
+ * that writes and heartbeats run between them. A read's size is unknown until it has run, so the
+ * one that exceeds the budget is completed, and the next ones wait, holding no record.
+ */
+final class RenderQueue {
+  private static final int CHUNKS_PER_ITERATION = 2;
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  /**
+   * A read of {@code keys} whose barriers have passed.
+   *
+   * @param kind the reads of one kind run in order, and take turns with the other kinds
+   */
+  record Read(
+      Class<?> kind,
+      List<PartitionKey> keys,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {}
+
+  private final Scheduler scheduler;
+  private final WaitingReads waitingReads;
+  private final long maxBytes;
+
+  /** It is reset only after it has reached {@link #maxBytes}, so that small reads set no timer. */
+  private long readBytes;
+
+  RenderQueue(Environment environment) {
+    scheduler = environment.scheduler();
+    waitingReads = new WaitingReads(environment, TIMEOUT, TIMEOUT);
+    maxBytes = (long) CHUNKS_PER_ITERATION * environment.tuning().chunkBytes();
+  }
+
+  /** Counts {@code record}, which a reader has just read, toward this iteration. */
+  CrdtRecord chargeRecord(CrdtRecord record) {
+    boolean hadBudget = hasBudget();
+    readBytes += record.getSizeBytes();
+    if (hadBudget && !hasBudget()) {
+      scheduler.schedule(Duration.ZERO, this::runWaitingReads);
+    }
+    return record;
+  }
+
+  /** Replies with the result of {@code reader}, possibly at once, or with a refusal. */
+  void submitRead(Read read, IntFunction<Partition> replicas, Supplier<ReplicaReply> reader) {
+    if (hasBudget()) {
+      read.callback().accept(ReplicaCall.catchFailure(reader));
+      return;
+    }
+    Map<Integer, VersionVector> sequences = new HashMap<>();
+    for (PartitionKey key : read.keys()) {
+      sequences.computeIfAbsent(key.partition(), id -> replicas.apply(id).getSequences());
+    }
+    waitingReads.addRead(
+        read.kind(),
+        read.isCancelled(),
+        () -> {
+          BitSet replaced = findReplaced(replicas, sequences);
+          read.callback()
+              .accept(
+                  replaced.isEmpty()
+                      ? ReplicaCall.catchFailure(reader)
+                      : new ReplicaReply.Unreadable(replaced));
+        },
+        failure -> read.callback().accept(new ReplicaReply.Failed(failure)));
+  }
+
+  /** A snapshot may have replaced a state since its barrier at {@code sequences}. */
+  private static BitSet findReplaced(
+      IntFunction<Partition> replicas, Map<Integer, VersionVector> sequences) {
+    var replaced = new BitSet();
+    sequences.forEach(
+        (id, barrier) -> {
+          Partition replica = replicas.apply(id);
+          replaced.set(id, !replica.isScannable() || !replica.getSequences().covers(barrier));
+        });
+    return replaced;
+  }
+
+  /** Returns whether {@link #submitRead} would run its reader at once. */
+  boolean hasBudget() {
+    return readBytes < maxBytes;
+  }
+
+  private void runWaitingReads() {
+    readBytes = 0;
+    for (Runnable read; hasBudget() && (read = waitingReads.pollNext()) != null; ) {
+      read.run();
+    }
+  }
+}
