@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowStoreTest {
   @Test
@@ -57,11 +56,8 @@ final class SlowStoreTest {
     verifyBacklog(2000, 3.5);
   }
 
-  /** About one seed in six fails. */
+  /** In most runs a follower is refilled, whose snapshot must not shrink the leader's buffers. */
   @Test
-  @ExpectedToFail(
-      value = "a follower's refill shrinks the write buffer of a leader whose store is too slow",
-      withExceptions = AssertionError.class)
   void longerWriteBacklogFailsNoRequestInAnyRun() {
     for (int seed = 1; seed <= 60; seed++) {
       ScriptedCluster sites = createSlowSite(seed);

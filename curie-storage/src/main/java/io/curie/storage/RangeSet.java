@@ -32,6 +32,13 @@ final class RangeSet {
     return rangesByStart.values();
   }
 
+  /** Returns the members that overlap the non-empty {@code range}, in ascending order. */
+  List<KeyRange> listOverlapping(KeyRange range) {
+    KeyRange first = findContaining(range.from());
+    KeyRange starts = first == null ? range : new KeyRange(first.from(), range.toExclusive());
+    return List.copyOf(starts.select(rangesByStart).values());
+  }
+
   /** Returns the parts of the non-empty {@code range} outside this set, in ascending order. */
   List<KeyRange> listGaps(KeyRange range) {
     if (rangesByStart.isEmpty()) {

@@ -38,13 +38,17 @@ public final class Store implements StoreReader, AutoCloseable {
 
   private final Engine engine;
   private final RowLoader loader;
+  private final PrefixSnapshots prefixSnapshots;
 
   /** Oldest first. The last one is {@link #activeBuffer}; the others are frozen. */
   private final List<WriteBuffer> buffers = new ArrayList<>();
 
   private final List<Runnable> waitingCallbacks = new ArrayList<>();
 
-  /** The buffers of each open snapshot, by its ordinal, counted from 0. */
+  /**
+   * The buffers of each open snapshot, by its ordinal, counted from 0. Those of {@link
+   * #prefixSnapshots} change, and are not listed.
+   */
   private final NavigableMap<Long, List<WriteBuffer>> openSnapshots = new TreeMap<>();
 
   private WriteBuffer activeBuffer = new WriteBuffer();
@@ -57,6 +61,9 @@ public final class Store implements StoreReader, AutoCloseable {
   /** The number of oldest buffers that the waiting checkpoints cover. */
   private int requestedBufferCount;
 
+  /** The number of snapshots that preceded the last request of a checkpoint. */
+  private long coveredSnapshotCount;
+
   private boolean isWriting;
   private Runnable checkpointListener = () -> {};
   private long openedSnapshotCount;
@@ -64,6 +71,7 @@ public final class Store implements StoreReader, AutoCloseable {
   Store(Engine engine) {
     this.engine = engine;
     loader = new RowLoader(engine);
+    prefixSnapshots = new PrefixSnapshots(engine, this::updateRetainedBytes);
     buffers.add(activeBuffer);
     reader = new OverlayReader(List.copyOf(buffers), loader);
   }
@@ -226,6 +234,20 @@ public final class Store implements StoreReader, AutoCloseable {
     return openFrozenData();
   }
 
+  /**
+   * Like {@link #openSnapshot()}, for a long-lived snapshot that reads only {@code prefixes}. Once
+   * its write buffers are durable it releases them, and keeps either its own rows of them or the
+   * old values of the rows that the same checkpoint has changed after it.
+   */
+  public StoreSnapshot openSnapshot(List<RowPrefix> prefixes) {
+    freezeActiveBuffer();
+    mergeFrozenBuffers();
+    long ordinal = openedSnapshotCount++;
+    openSnapshots.put(ordinal, List.of());
+    return prefixSnapshots.openSnapshot(
+        ordinal, prefixes, listFrozenBuffers(), () -> releaseSnapshot(ordinal));
+  }
+
   /** Opens a snapshot of only {@code keys}, which does not slow reads. */
   public KeySnapshot openSnapshot(StoreTable table, List<byte[]> keys) {
     return new KeySnapshot(table, keys, activeBuffer, openFrozenData());
@@ -260,9 +282,7 @@ public final class Store implements StoreReader, AutoCloseable {
    * is retried until it succeeds; any other failure is thrown on the store's executor.
    */
   public void checkpoint(Runnable onDurable) {
-    checkpointListener.run();
-    freezeActiveBuffer();
-    requestedBufferCount = buffers.size() - 1;
+    requestBuffers();
     waitingCallbacks.add(onDurable);
     startWrite();
   }
@@ -270,12 +290,21 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Like {@link #checkpoint}, but blocks. It is for migrations, before the shard starts. */
   public void checkpointAndWait() {
     checkNotWriting();
+    requestBuffers();
+    List<WriteBuffer> written = List.copyOf(buffers.subList(0, requestedBufferCount));
+    engine.writeAndWait(written);
+    finishWrite(written, coveredSnapshotCount, List.of());
+  }
+
+  private void requestBuffers() {
     checkpointListener.run();
     freezeActiveBuffer();
     requestedBufferCount = buffers.size() - 1;
-    List<WriteBuffer> written = List.copyOf(buffers.subList(0, requestedBufferCount));
-    engine.writeAndWait(written);
-    finishWrite(written, List.of());
+    coveredSnapshotCount = openedSnapshotCount;
+  }
+
+  private List<WriteBuffer> listFrozenBuffers() {
+    return List.copyOf(buffers.subList(0, buffers.size() - 1));
   }
 
   /**
@@ -418,7 +447,7 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Opens a snapshot of everything but the active buffer. */
   private StoreSnapshot openFrozenData() {
     StoreSnapshot base = engine.openSnapshot();
-    var overlay = new OverlayReader(List.copyOf(buffers.subList(0, buffers.size() - 1)), base);
+    var overlay = new OverlayReader(listFrozenBuffers(), base);
     long ordinal = openedSnapshotCount++;
     openSnapshots.put(ordinal, overlay.buffers());
     return new Snapshot(overlay, base, () -> releaseSnapshot(ordinal));
@@ -475,15 +504,18 @@ public final class Store implements StoreReader, AutoCloseable {
     List<WriteBuffer> written = List.copyOf(buffers.subList(0, requestedBufferCount));
     List<Runnable> callbacks = List.copyOf(waitingCallbacks);
     waitingCallbacks.clear();
-    engine.write(written, () -> finishWrite(written, callbacks));
+    long snapshotCount = coveredSnapshotCount;
+    engine.write(written, () -> finishWrite(written, snapshotCount, callbacks));
   }
 
-  private void finishWrite(List<WriteBuffer> written, List<Runnable> callbacks) {
+  private void finishWrite(
+      List<WriteBuffer> written, long snapshotCount, List<Runnable> callbacks) {
     for (WriteBuffer buffer : written) {
       frozenBytes -= buffer.getSizeBytes();
     }
     buffers.subList(0, written.size()).clear();
     requestedBufferCount -= written.size();
+    prefixSnapshots.rebaseSnapshots(written, snapshotCount);
     updateRetainedBytes();
     loader.invalidate();
     reader = new OverlayReader(List.copyOf(buffers), loader);
@@ -501,6 +533,7 @@ public final class Store implements StoreReader, AutoCloseable {
   private void updateRetainedBytes() {
     Set<WriteBuffer> retained = new HashSet<>();
     openSnapshots.values().forEach(retained::addAll);
+    prefixSnapshots.streamBuffers().forEach(retained::add);
     buffers.forEach(retained::remove);
     retainedBytes = retained.stream().mapToLong(WriteBuffer::getSizeBytes).sum();
   }

@@ -142,8 +142,25 @@ final class TableBuffer {
 
   /** Applies the writes of {@code newer}, which stays unchanged. */
   void addAll(TableBuffer newer) {
-    newer.deletedRanges.getRanges().forEach(this::deleteRange);
-    EntryOrder.Cursor cursor = newer.openCursor(new KeyRange(NO_BYTES, null), false);
+    addRange(newer, new KeyRange(NO_BYTES, null));
+  }
+
+  /** Returns about the size of a copy of the entries in {@code range}. */
+  long measureRange(KeyRange range) {
+    long sizeBytes = 0;
+    EntryOrder.Cursor cursor = openCursor(range, false);
+    for (int entry = cursor.next(); entry != NO_ENTRY; entry = cursor.next()) {
+      DeferredValue deferred = deferredValues.get(entry);
+      sizeBytes += Slab.HEADER_BYTES + getKey(entry).length;
+      sizeBytes += deferred == null ? entries.getValueLength(entry) : deferred.byteCount();
+    }
+    return sizeBytes;
+  }
+
+  /** Like {@link #addAll}, for the writes in the non-empty {@code range}. */
+  void addRange(TableBuffer newer, KeyRange range) {
+    newer.deletedRanges.listOverlapping(range).forEach(this::deleteRange);
+    EntryOrder.Cursor cursor = newer.openCursor(range, false);
     for (int entry = cursor.next(); entry != NO_ENTRY; entry = cursor.next()) {
       byte[] key = newer.getKey(entry);
       byte[] value = newer.entries.copyValue(entry);

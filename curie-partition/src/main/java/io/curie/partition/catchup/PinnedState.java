@@ -10,8 +10,12 @@ import io.curie.partition.stream.DeltaLogView;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordCursor;
 import io.curie.records.RecordLookup;
+import io.curie.records.RecordStore;
+import io.curie.storage.RowPrefix;
 import io.curie.storage.Store;
+import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreSnapshot;
+import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -65,7 +69,12 @@ public final class PinnedState {
     sequences = deltas.getAppliedSequences();
     horizon = changes.getHorizon().min(sequences);
     runs = changes.listRuns();
-    snapshot = store.openSnapshot();
+    snapshot =
+        store.openSnapshot(
+            List.of(
+                new RowPrefix(StoreTable.METADATA, RecordStore.getRevisionKey(partition)),
+                new RowPrefix(StoreTable.RECORDS, StoreKeys.getPartitionPrefix(partition)),
+                new RowPrefix(StoreTable.CHANGES, StoreKeys.getPartitionPrefix(partition))));
   }
 
   /** Releases the snapshot once the running reads have ended. */

@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.storage.RowPrefix;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -59,7 +60,7 @@ public final class PartitionSnapshot implements SnapshotSource {
   private @Nullable StoreCursor cursor;
 
   public PartitionSnapshot(Store store, int partition, int chunkBytes) {
-    this.snapshot = store.openSnapshot();
+    snapshot = store.openSnapshot(SECTIONS.stream().map(section -> new RowPrefix(section.table, section.getKeyPrefix(partition))).toList());
     this.partition = partition;
     this.chunkBytes = chunkBytes;
   }

@@ -19,12 +19,12 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap that pins keep, through the write buffers of their store snapshots. */
 final class PinMemoryTest implements ReplicaListener {
@@ -50,8 +50,12 @@ final class PinMemoryTest implements ReplicaListener {
   private final List<CatchUpSource> sources = new ArrayList<>();
   private boolean isLeader;
 
+  /** Makes each pin the only holder of its keys, which the checkpoint then does not write. */
+  private boolean deletesChangeIndex;
+
   @Test
   void followersKeepOnlyThePinsThatFitTheWriteBuffers() {
+    deletesChangeIndex = true;
     verifyPinsOfLargeBacklogs();
 
     assertThat(store.getRetainedBytes()).isLessThan(2 * TUNING.getMemory().getWriteBufferBytes());
@@ -60,8 +64,6 @@ final class PinMemoryTest implements ReplicaListener {
   }
 
   @Test
-  @ExpectedToFail(
-      "each pin writes its partition's backlog to the change index, and retains that buffer")
   void pinsOfLeadersFitTheWriteBuffers() {
     isLeader = true;
     verifyPinsOfLargeBacklogs();
@@ -75,6 +77,9 @@ final class PinMemoryTest implements ReplicaListener {
     var pin = new Pin(1, 1, 2, createVector(2));
     for (PartitionState state : states) {
       advance(state, 3, List.of(pin));
+      if (deletesChangeIndex) {
+        store.deleteRange(StoreTable.CHANGES, new byte[0], null);
+      }
       store.checkpoint(() -> {});
     }
 
