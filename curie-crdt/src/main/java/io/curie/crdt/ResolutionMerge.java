@@ -111,8 +111,12 @@ final class ResolutionMerge {
                   && !keepsStartOfRun(choice.resolution, entry));
       observers.forEach(choice -> suppressed.add(choice.entry));
       observers.removeIf(choice -> choice.resolution.ignores(entry));
+      // A resolution without a floor for a total has observed none of its increments.
       List<Choice> discarding =
-          observers.stream().filter(choice -> choice.resolution.discards(entry)).toList();
+          observers.stream()
+              .filter(choice -> choice.resolution.discards(entry))
+              .filter(choice -> !entry.isTotal() || choice.resolution.findFloor(entry) != null)
+              .toList();
       if (discarding.size() == observers.size()
           || (!discarding.isEmpty() && keepCommonValue(observers))) {
         discards.addAll(discarding);

@@ -7,6 +7,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
+import io.curie.runtime.InternalErrors;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import java.util.ArrayList;
@@ -78,12 +79,48 @@ final class IndexLayout {
 
   /** Returns the postings of the record with {@code storeKey}, in ascending order. */
   List<Posting> listPostings(byte[] storeKey, CrdtRecord record) {
-    return listPostings(storeKey, terms.extract(record, getMaxTermCount(storeKey)));
+    return listPostings(storeKey, extractTerms(storeKey, record));
   }
 
   /** See {@link IndexTerms#extractChange}. */
   IndexTerms.@Nullable Change extractChange(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
-    return terms.extractChange(before, after, getMaxTermCount(storeKey));
+    try {
+      return terms.extractChange(before, after, getMaxTermCount(storeKey));
+    } catch (RuntimeException _) {
+      return new IndexTerms.Change(extractTerms(storeKey, before), extractTerms(storeKey, after));
+    }
+  }
+
+  /** Like {@link IndexTerms#listValues}, but returns null instead of throwing. */
+  @Nullable List<byte[]> tryListValues(
+      CrdtRecord record, int fieldIndex, boolean includesHidden, int limit) {
+    try {
+      return terms.listValues(record, fieldIndex, includesHidden, limit);
+    } catch (RuntimeException _) {
+      return null;
+    }
+  }
+
+  /**
+   * A record whose terms cannot be computed overflows, and so fails only the queries that test it.
+   * The exception would otherwise halt every replica, and again at each replay of the log.
+   */
+  private IndexTerms.RecordTerms extractTerms(byte[] storeKey, CrdtRecord record) {
+    try {
+      return terms.extract(record, getMaxTermCount(storeKey));
+    } catch (RuntimeException _) {
+      // The removal of the postings may see other fragments of the record, so those must not
+      // decide.
+      CrdtRecord copy = CrdtRecord.fromBytes(record.toBytes());
+      try {
+        return terms.extract(copy, getMaxTermCount(storeKey));
+      } catch (RuntimeException error) {
+        InternalErrors.logRedacted(
+            "the terms of a record in index=" + definition.name() + " cannot be computed", error);
+        List<byte[]> overflow = List.of(IndexTerms.OVERFLOW_TERM);
+        return new IndexTerms.RecordTerms(overflow, copy.hasConflicts() ? overflow : List.of());
+      }
+    }
   }
 
   List<Posting> listPostings(byte[] storeKey, IndexTerms.RecordTerms recordTerms) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The indexed values of an overflowing record that match a query, in one version after another.
@@ -49,14 +50,18 @@ final class OverflowValues {
       return !postings.isEmpty() && isOverflow(postings.getLast());
     }
 
-    private List<byte[]> listValues(IndexLayout layout, byte tag) {
+    /** Returns null if they are too many, or cannot be computed. */
+    private @Nullable List<byte[]> listValues(IndexLayout layout, byte tag) {
       boolean isConflict = tag % 2 == 1;
-      return postings.stream()
-              .anyMatch(
-                  each ->
-                      ConflictPostings.isConflictPosting(each) == isConflict && isOverflow(each))
-          ? layout.getTerms().listValues(record, tag / 2, isConflict, MAX_VALUE_COUNT + 1)
-          : List.of();
+      List<byte[]> values =
+          postings.stream()
+                  .anyMatch(
+                      each ->
+                          ConflictPostings.isConflictPosting(each) == isConflict
+                              && isOverflow(each))
+              ? layout.tryListValues(record, tag / 2, isConflict, MAX_VALUE_COUNT + 1)
+              : List.of();
+      return values == null || values.size() > MAX_VALUE_COUNT ? null : values;
     }
 
     private static boolean isOverflow(Posting posting) {
@@ -90,7 +95,7 @@ final class OverflowValues {
       byte tag = (byte) index;
       List<byte[]> oldValues = before.listValues(layout, tag);
       List<byte[]> newValues = after.listValues(layout, tag);
-      if (Math.max(oldValues.size(), newValues.size()) > MAX_VALUE_COUNT) {
+      if (oldValues == null || newValues == null) {
         return UNKNOWN;
       }
       PostingChanges.forEachMissing(
@@ -112,7 +117,10 @@ final class OverflowValues {
   void addVersion(IndexLayout layout, Version version) {
     for (byte tag = 0; version.overflows() && tag < 2 * layout.getFieldCount(); tag++) {
       List<byte[]> values = version.listValues(layout, tag);
-      isKnown &= values.size() <= MAX_VALUE_COUNT;
+      if (values == null) {
+        isKnown = false;
+        return;
+      }
       for (byte[] value : values) {
         addValue(tag, value);
       }

@@ -12,16 +12,21 @@ public final class InternalErrors {
   private InternalErrors() {}
 
   /**
-   * Returns {@code error} if it is a {@link CurieException}. Otherwise it logs the class and the
-   * stack trace, and returns {@code internal}. It omits the message, which may quote a record.
+   * Returns {@code error} if it is a {@link CurieException}. Otherwise it logs it, and returns
+   * {@code internal}.
    */
   public static CurieException toRequestError(RuntimeException error) {
     if (error instanceof CurieException expected) {
       return expected;
     }
+    logRedacted("a request failed with an unexpected exception", error);
+    return new CurieException(ErrorCode.INTERNAL, "internal error; see the nodes' logs");
+  }
+
+  /** Logs the class and the stack trace of {@code error}. Its message may quote a record. */
+  public static void logRedacted(String description, RuntimeException error) {
     var redacted = new RuntimeException(error.getClass().getName());
     redacted.setStackTrace(error.getStackTrace());
-    LOG.error("a request failed with an unexpected exception", redacted);
-    return new CurieException(ErrorCode.INTERNAL, "internal error; see the nodes' logs");
+    LOG.error("{}", description, redacted);
   }
 }
