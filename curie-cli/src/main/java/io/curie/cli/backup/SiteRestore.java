@@ -3,6 +3,7 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.transfer.Progress;
 import io.curie.crdt.VersionVector;
@@ -11,6 +12,7 @@ import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.ScanSegment;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Credential;
@@ -37,6 +39,7 @@ public record SiteRestore(
   private static final int SUSPENSION_BATCH_SIZE = 100;
   private static final int PART_BYTES = 2 << 20;
   private static final int MAX_UPLOAD_RESTART_COUNT = 10;
+  private static final Duration UPLOAD_WAIT_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration EXCLUSION_TIMEOUT = Duration.ofMinutes(2);
 
   public SiteRestore(ApiClient site, BackupDirectory directory) {
@@ -185,15 +188,29 @@ public record SiteRestore(
       var payload = new ByteWriter(length + 32).writeVarInt(partition).writeVarLong(uploadId);
       payload.writeVarInt(chunk.size()).writeVarInt(offset);
       payload.writeVarInt(length).writeRaw(chunk.array(), offset, length);
-      int nextOffset =
-          site.send(ApiRequest.upload(AdminOperation.BACKUP_WRITE_PART, payload.toByteArray()))
-              .path("next_offset")
-              .asInt();
+      int nextOffset = uploadPart(payload.toByteArray());
       if (nextOffset <= offset && ++restartCount > MAX_UPLOAD_RESTART_COUNT) {
         throw new IOException(
             "partition " + partition + " keeps changing its leader; the command is safe to repeat");
       }
       offset = nextOffset;
+    }
+  }
+
+  /** Returns the next offset. A node that is assembling other chunks refuses a first part. */
+  private int uploadPart(byte[] payload) throws IOException {
+    long deadlineNanos = System.nanoTime() + UPLOAD_WAIT_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return site.send(ApiRequest.upload(AdminOperation.BACKUP_WRITE_PART, payload))
+            .path("next_offset")
+            .asInt();
+      } catch (ApiException e) {
+        if (e.getStatus() != ErrorCode.OVERLOADED.getHttpStatus()
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -126,6 +126,18 @@ public record MemoryBudget(long heapBytes) {
     return getShare(4, 32 * MIB, 512 * MIB);
   }
 
+  /**
+   * Returns the size of the chunks of a restore that are being assembled, unless there is only one.
+   */
+  public long getRestoreUploadBytes() {
+    return getShare(32, 9 * MIB, Long.MAX_VALUE);
+  }
+
+  /** Returns the size of the largest chunk of a restore. Staging it takes at least four copies. */
+  public long getMaxRestoredChunkBytes() {
+    return heapBytes / 4;
+  }
+
   /** Bounds the snapshots of the index reads that take more than one step. */
   public MemoryLimit getIndexSnapshotLimit() {
     return MemoryLimit.of(getShare(128, 4 * MIB, Long.MAX_VALUE), 0).withCappedCharges();

@@ -11,6 +11,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.runtime.Environment;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.UploadChunkPart;
 import java.time.Duration;
@@ -18,15 +19,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles the chunks of a restore that exceed one request, as a merged record can. The parts may
- * pass through different gateways, so the partition's leader collects them, one chunk at a time.
+ * pass through different gateways, so the partition's leader collects them, one chunk at a time. A
+ * chunk reserves its whole size with its first part, so every started one can be completed.
  */
 public final class ChunkUploads {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
-  private record Upload(long id, ByteWriter buffer) {}
+  private static final ReplicaReply OVERLOADED =
+      new ReplicaReply.Failed(ErrorCode.OVERLOADED, "the node is receiving other large records");
+
+  private record Upload(long id, int totalBytes, ByteWriter buffer) {}
 
   private final Environment environment;
   private final Partitions partitions;
@@ -41,14 +47,21 @@ public final class ChunkUploads {
 
   /** Adds {@code part} if it is the next one, and stages the chunk once that is complete. */
   public void addPart(UploadChunkPart part, Consumer<ReplicaReply> callback) {
-    Partition replica = partitions.get(part.partition());
-    if (replica == null || !replica.isLeader()) {
+    if (!isLeader(part.partition())) {
       callback.accept(MaintenanceExecutor.createRefusal(part.partition()));
       return;
     }
     Upload upload = uploadsByPartition.get(part.partition());
-    if (upload == null || upload.id() != part.uploadId()) {
-      upload = new Upload(part.uploadId(), new ByteWriter());
+    if (upload == null
+        || upload.id() != part.uploadId()
+        || upload.totalBytes() != part.totalBytes()) {
+      uploadsByPartition.remove(part.partition());
+      ReplicaReply refusal = findRefusal(part);
+      if (refusal != null) {
+        callback.accept(refusal);
+        return;
+      }
+      upload = new Upload(part.uploadId(), part.totalBytes(), new ByteWriter(part.totalBytes()));
       uploadsByPartition.put(part.partition(), upload);
     }
     ByteWriter buffer = upload.buffer();
@@ -68,6 +81,30 @@ public final class ChunkUploads {
     }
   }
 
+  /** Returns null if {@code part} may start an upload. */
+  private @Nullable ReplicaReply findRefusal(UploadChunkPart part) {
+    MemoryBudget memory = environment.tuning().getMemory();
+    if (part.totalBytes() > memory.getMaxRestoredChunkBytes()) {
+      return new ReplicaReply.Failed(
+          ErrorCode.TOO_LARGE,
+          "a record of the backup needs %d bytes, but this node's heap allows %d; restart the nodes with more heap"
+              .formatted(part.totalBytes(), memory.getMaxRestoredChunkBytes()));
+    }
+    if (part.offset() > 0) {
+      return new ReplicaReply.PartReceived(0, List.of());
+    }
+    uploadsByPartition.keySet().removeIf(partition -> !isLeader(partition));
+    long reservedBytes = uploadsByPartition.values().stream().mapToLong(Upload::totalBytes).sum();
+    return reservedBytes > 0 && reservedBytes + part.totalBytes() > memory.getRestoreUploadBytes()
+        ? OVERLOADED
+        : null;
+  }
+
+  private boolean isLeader(int partition) {
+    Partition replica = partitions.get(partition);
+    return replica != null && replica.isLeader();
+  }
+
   private void stageChunk(
       UploadChunkPart lastPart, ByteWriter buffer, Consumer<ReplicaReply> callback) {
     RowChunk chunk;
@@ -77,6 +114,7 @@ public final class ChunkUploads {
               new ByteReader(buffer.array(), 0, buffer.size()),
               environment.cluster().partitionCount());
     } catch (RuntimeException _) {
+      uploadsByPartition.remove(lastPart.partition());
       callback.accept(
           new ReplicaReply.Failed(
               new Response.Failure(ErrorCode.INVALID_REQUEST, "chunk is malformed")));
