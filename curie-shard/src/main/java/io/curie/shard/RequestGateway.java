@@ -158,6 +158,8 @@ final class RequestGateway {
     return switch (request instanceof Request.After after ? after.request() : request) {
       case Request.Scan _, Request.ListConflicts _, Request.ReadChanges _ -> true;
       case ReadHistory _, RevertJob _, Request.PreviewImports _, SnapshotRequest.Read _ -> true;
+      case Request.MultiGet _ -> true;
+      case Request.Query query -> query.fields() != null;
       default -> false;
     };
   }
