@@ -47,7 +47,9 @@ Four of the 100 seeds still refuse writes, which have waited for the whole 4 s b
 The reserve was 1 MiB whatever the write buffer. In `WriteAmplificationTest`, a restarted replica's checkpoint thus grew to 11 times its target.
 We first blamed the merge slices, but a bound on their writes changed nothing. The reserve is now at most one write buffer, which leaves buffers of 1 MiB or more as they were, unless a snapshot has shrunk them.
 
-## What remains
+## The shrunken buffer
 
 At ff665730, 17 of the seeds 1 to 100 fail `longerWriteBacklogFailsNoRequest`. In 13 a read takes 0.50 to 1.06 s, in 8 between 21 and 656 writes wait for 4 s and get `overloaded`, and in one the epochs stall for 1.5 s. No answer is wrong.
-Each of these runs refills a follower from two successive leaders, but so do most runs that pass. `longerWriteBacklogFailsNoRequestInAnyRun` is expected to fail.
+Each of these runs refills a follower from two successive leaders, but so do most runs that pass.
+
+Without the shrinking, none of 200 seeds failed. A Raft snapshot now [releases its buffers](bugs/pins-and-refills-retain-write-buffers.md), with the same result.

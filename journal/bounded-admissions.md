@@ -52,6 +52,7 @@ each pin of a short catch-up writes the unindexed backlog to the change index in
 
 ## Limits
 
+- A partition adds the history rows of an admission in one step. They need no reservation of their own, because their deltas count toward the admission's memory like any others.
 - An epoch beyond the memory waits for any running catch-up, and is lost if its origin is destroyed before another site has it.
 
 ## Admissions of release 0.2.0

@@ -15,7 +15,7 @@ remote site can start in different checkpoint intervals, and each buffer is a te
 | Deduct retained buffers from the write buffers' budget | Chosen: checkpoints become more frequent during a transfer, and nothing fails |
 
 The budget keeps an eighth of its size, so that applying never stops. Each snapshot beyond the budget
-can therefore still add up to 4% of the heap.
+can therefore still add up to 4% of the heap. Pins and Raft snapshots now [release their buffers](bugs/pins-and-refills-retain-write-buffers.md) after the next checkpoint.
 
 ## Chunks of a sequence log
 
@@ -124,6 +124,7 @@ Each shard gets an equal part of the heap, and divides it:
 | Decoded and expanded requests | 1/20, at least 20 MiB | The same |
 | Replies that reads collect; hits and groups on replicas | One [response](../docs/http-api.md#limits); half of one. Two reads may each reach a whole response. | `overloaded` above 32 KiB |
 | Records that replicas hold for scans, feeds, histories, previews and snapshot reads | 1/32, at least 9 MiB | The reads [queue](bugs/concurrent-reads-exhaust-heap.md), and get `overloaded` once the queue is a second long. |
+| Chunks that a restore assembles | 1/32, at least 9 MiB, or one chunk | `overloaded`, and the command [waits](bugs/restore-chunks-have-no-bound.md). |
 | Writes that are not yet applied | 1/32 | `overloaded` above 64 KiB per partition |
 | Responses that clients have not read, in direct memory | 1/16, at least 32 MiB | `overloaded` above 16 KiB. Connections that made no progress for a second are closed. |
 | Messages to the node's other shards; to other nodes, in direct memory | 1/32, from 16 to 64 MiB; 64 MiB | They are dropped and sent again. |

@@ -4,6 +4,6 @@
 - **Symptom:** any exception other than a rejection left the shard's loop, on all three replicas and at each replay. A batch's commit also ignored a rejected write, and acknowledged the rest.
 - **Cause:** only `CurieException` rejected a write, and the new record was computed in the middle of the state's changes.
 - **Fix:** `EvaluationGuard` computes the deltas, the history entry and the new record first, and answers `internal` on an exception. It decides on a plain copy of the record, because the replicas' buffers and fragments differ. The replica then checkpoints, so that a later release does not replay the write with another result. A commit with a rejected write answers `internal`.
-- **Not covered:** the computation of index terms, since each replica learns definitions at its own time, and the merge of another site's delta, which may not be rejected.
+- **Not covered:** the computation of index terms and the merge of another site's delta; see [the later fix](exception-in-terms-halts-replicas.md).
 - **Cost:** a batch's check also computes each new record. No format changes.
 - **Tests:** `BatchTableTest.exceptionInAnEvaluationRejectsOnlyThatWrite`, `exceptionInAnEvaluationRefusesTheWholeIntent`, `commitWithARejectedWriteIsNotAcknowledged`, and `ChangePlannerTest.exceptionOnTheWorkerRejectsTheWrite`.

@@ -7,4 +7,4 @@
 - **Not built:** reading the pin's keys from the live change index. It only grows, but a raised horizon deletes it, and it would not have helped the refill.
 - **What remains:** a partition that writes much both just before and just after its pin keeps a copy of its own buffered rows. Followers therefore still give up a pin if memory is short. The snapshots of clients read all partitions, and keep their buffers under [their own bound](../snapshots.md#retained-write-buffers).
 - **Cost:** up to three snapshots of the engine for each, and one background pass over its buffered rows. No format changes.
-- **Tests:** `PinMemoryTest.pinsOfLeadersFitTheWriteBuffers`, `SlowStoreTest.longerWriteBacklogFailsNoRequestInAnyRun` and `PrefixSnapshotTest`. The pins of `followersKeepOnlyThePinsThatFitTheWriteBuffers` now fit, so that test deletes the change index after each pin, and keeps its assertions.
+- **Tests:** `PinMemoryTest.pinsOfLeadersFitTheWriteBuffers`, `SlowStoreTest.longerWriteBacklogFailsNoRequestInAnyRun` and `PrefixSnapshotTest`. The pins of `followersKeepOnlyThePinsThatFitTheWriteBuffers` now fit, so that test deletes the change index after each pin, and keeps its assertions. The backlog of `SlowStoreTest.writeBacklogFailsNoRequest` now ends before its check of epochs does, so that test requires a backlog at its read instead, and checks all 20 seeds.

@@ -5,5 +5,5 @@
 - **Cause:** a lagging follower reaches each partition's pin with other write buffers, and its pins could retain the heap's whole share of three, beside the buffer in use.
 - **Fix:** a follower's pins retain at most two.
 - **Cost:** a busy follower gives up a pin sooner, so a change of leader restarts a transfer more often.
-- **Still open:** the pins of leaders have no bound (`PinMemoryTest.pinsOfLeadersFitTheWriteBuffers`).
+- **Later:** all pins [release their buffers](pins-and-refills-retain-write-buffers.md), also those of leaders.
 - **Test:** `PinMemoryTest.followersKeepOnlyThePinsThatFitTheWriteBuffers`.

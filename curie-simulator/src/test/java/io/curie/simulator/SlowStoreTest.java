@@ -13,9 +13,27 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SlowStoreTest {
+  /** This backlog ends during the check of epochs. That of the longer test outlasts it. */
   @Test
   void writeBacklogFailsNoRequest() {
-    verifyBacklog(1400, 2.8);
+    int backlogCount = 0;
+    for (int seed = 1; seed <= 20; seed++) {
+      ScriptedCluster sites = createSlowSite(seed);
+      List<Response> responses = scheduleWrites(sites, 1400);
+      sites.runSeconds(2.8);
+      backlogCount += responses.size() < 1300 ? 1 : 0;
+
+      verifyReadsAndEpochs(sites, 0);
+
+      sites.cluster.awaitResponses();
+      assertThat(responses)
+          .as("seed=%d", seed)
+          .hasSize(1400)
+          .hasOnlyElementsOfType(Response.Written.class);
+    }
+    assertThat(backlogCount)
+        .as("the runs with over 100 waiting writes at the read")
+        .isGreaterThan(10);
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.curie.partition.state;
 
-import io.curie.storage.RowPrefix;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.RecordStore;
+import io.curie.storage.RowPrefix;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -60,7 +60,11 @@ public final class PartitionSnapshot implements SnapshotSource {
   private @Nullable StoreCursor cursor;
 
   public PartitionSnapshot(Store store, int partition, int chunkBytes) {
-    snapshot = store.openSnapshot(SECTIONS.stream().map(section -> new RowPrefix(section.table, section.getKeyPrefix(partition))).toList());
+    snapshot =
+        store.openSnapshot(
+            SECTIONS.stream()
+                .map(section -> new RowPrefix(section.table, section.getKeyPrefix(partition)))
+                .toList());
     this.partition = partition;
     this.chunkBytes = chunkBytes;
   }
