@@ -202,3 +202,29 @@ def test_unused_key_follows_a_load_balancer(start_mock_site):
     balancer.name = "west"
     cases.update("k", INCREMENT, idempotency_key="message-1")
     assert [each.site_name for each in balancer.requests] == ["east", "west"]
+
+
+def test_client_returns_although_a_reported_version_stays_missing(start_mock_site):
+    is_down = threading.Event()
+
+    def respond_in_first_site(request):
+        if is_down.is_set():
+            return "no_quorum"
+        return "site_behind" if "BBBB" in request.headers.get("Curie-After", "") else {}
+
+    first = start_mock_site(
+        lambda request: respond_in_first_site(request) or RECORD,
+        None,
+        respond_in_first_site,
+    )
+    second = start_mock_site(respond_in_order(RECORD))
+    client, cases, _ = create_client(first, second, failback_delay_seconds=0.1)
+    selector = client._selector
+    selector.versions.record_versions(1, ["BBBB"], is_write=True)
+    selector.report_missing_versions(0, ["BBBB"])
+
+    is_down.set()
+    wait_until(lambda: read_record(cases) and client.current_site_index == 1, 20)
+    is_down.clear()
+
+    wait_until(lambda: read_record(cases) and client.current_site_index == 0, 20)

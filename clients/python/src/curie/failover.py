@@ -93,6 +93,8 @@ class SiteSelector:
             if self.current_index != source_index:
                 return
             self.current_index = target_index
+            if target_index != 0:
+                self.versions.forget_missing_versions(target_index)
             self._unready_time = self._first_site_ready_time = None
             self._refusal_time = None
         self.report_event(FailoverEvent("site_changed", target_index))

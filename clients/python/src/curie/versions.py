@@ -48,6 +48,18 @@ class VersionHistory:
             for versions in (self._newest_versions, self._written_versions):
                 versions[:] = ["" if each == version else each for each in versions]
 
+    def forget_missing_versions(self, site_index: int) -> None:
+        """Drops that site's versions that were reported as missing in another site.
+
+        A rebuild of the site makes them missing for good, so nothing may wait for them.
+        """
+        own_versions = self.list_own_versions(site_index)
+        for index, versions in self.missing_versions_by_site.copy().items():
+            if reported_versions := own_versions.intersection(versions):
+                self.missing_versions_by_site.pop(index, None)
+                for version in reported_versions:
+                    self.forget_version(version)
+
     def record_timeout(self, site_index: int, start_time: float) -> bool:
         """Returns whether attempts have timed out for as long as a node would wait."""
         first_time = self._wait_start_times.setdefault(site_index, start_time)
