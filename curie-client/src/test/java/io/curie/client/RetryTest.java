@@ -93,6 +93,7 @@ final class RetryTest {
       INTERNAL                                         | INTERNAL
       NO_QUORUM FORBIDDEN                              | FORBIDDEN
       OUTCOME_UNKNOWN NO_QUORUM DISK_FULL              | OUTCOME_UNKNOWN
+      OUTCOME_UNKNOWN IDEMPOTENCY_KEY_REUSED           | OUTCOME_UNKNOWN
       OUTCOME_UNKNOWN PRECONDITION_FAILED              | PRECONDITION_FAILED
       """)
   void retriesWriteWithOneIdempotencyKey(String attempts, String expected) {

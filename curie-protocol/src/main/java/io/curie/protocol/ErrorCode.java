@@ -65,11 +65,14 @@ public enum ErrorCode {
         || this == OUTCOME_UNKNOWN;
   }
 
-  /** Returns whether the log decides it after the idempotency check, and so for all attempts. */
+  /**
+   * Returns whether the log decides it after the idempotency check, and so for all attempts. The
+   * retry of an applied write can get {@link #IDEMPOTENCY_KEY_REUSED} if its token has changed.
+   */
   public boolean isReplicatedRejection() {
     return switch (this) {
       case TYPE_MISMATCH, PRECONDITION_FAILED, CONTEXT_REQUIRED -> true;
-      case ERASED, TOO_LARGE, IDEMPOTENCY_KEY_REUSED -> true;
+      case ERASED, TOO_LARGE -> true;
       default -> false;
     };
   }
