@@ -99,7 +99,7 @@ final class ResumedImportTest extends TransferFixture {
 
   @Test
   @Order(Integer.MAX_VALUE)
-  void resumeIsRefusedIfARestoreHasRemovedFewRows() throws IOException {
+  void resumeRejectsExactlyTheRowsThatARestoreHasRemoved() throws IOException {
     createTable("restored");
     String oldRows = formatRows("old", 4000, "north");
     execute("import restored " + writeFile("old", oldRows)).assertSuccess();
@@ -118,7 +118,15 @@ final class ResumedImportTest extends TransferFixture {
     execute("import restored " + writeFile("most", formatRows("new", 9, "north"))).assertSuccess();
     replaceInFile(file, "\"", "");
 
-    execute(command).assertFailure(2, "as after a drop or a restore");
+    CommandResult result = execute(command);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.output()).contains("1 created", "4009 unchanged", " 1 rejected");
+    assertThat(Files.readAllLines(Path.of(file + ".rejected.csv")))
+        .hasSize(2)
+        .last()
+        .asString()
+        .contains("new9");
   }
 
   /** Returns the command that resumes the import. */

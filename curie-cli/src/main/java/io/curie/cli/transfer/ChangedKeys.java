@@ -19,6 +19,9 @@ final class ChangedKeys {
   /** A busy table's feed grows faster than one client reads it. */
   private static final int MAX_PAGE_COUNT = 200;
 
+  /** Every key counts as changed since this cursor. */
+  static final String NO_CURSOR = "";
+
   private ChangedKeys() {}
 
   /** Returns the cursor for the changes from now on. */
@@ -27,7 +30,7 @@ final class ChangedKeys {
         client.execute(
             new Request.ReadChanges(table, 1, Request.ReadChanges.getCurrentPositionCursor(), 0));
     if (page instanceof Response.Failure(ErrorCode code, _) && code == ErrorCode.INVALID_REQUEST) {
-      return ""; // The site has not been upgraded yet. Every key will count as changed.
+      return NO_CURSOR; // The site has not been upgraded yet.
     }
     return Base64.getEncoder()
         .encodeToString(Responses.cast(page, Response.ChangePage.class).cursor());
@@ -36,6 +39,9 @@ final class ChangedKeys {
   /** Returns a test that is false only for keys that have not changed since {@code cursor}. */
   static Predicate<String> fetchChangedKeys(CurieClient client, String table, String cursor)
       throws IOException {
+    if (cursor.equals(NO_CURSOR)) {
+      return _ -> true;
+    }
     Set<String> keys = new HashSet<>();
     byte[] position = Base64.getDecoder().decode(cursor);
     for (int pageCount = 0; pageCount < MAX_PAGE_COUNT; pageCount++) {

@@ -319,8 +319,36 @@ final class ImportCheckpoints {
           "is from an import of a file with other content" + describeProgress(saved));
     }
     checkTarget(saved);
+    Checkpoint resumed = hasEditedRejects(saved) ? startRejectsFile(saved) : saved;
+    if (lacksVersions(saved.target())) {
+      progress.printRemark(
+          "the site was restored or rebuilt; checking the rows up to line "
+              + saved.lineNumber()
+              + " again");
+      return markRowsUncertain(resumed);
+    }
     progress.printRemark("resuming after line " + saved.lineNumber());
-    return hasEditedRejects(saved) ? startRejectsFile(saved) : saved;
+    return resumed;
+  }
+
+  /**
+   * A restore can have removed any of the finished rows, and a rejoin merges them under other
+   * versions. As uncertain rows of changed records, they are compared, and none is written again.
+   */
+  private Checkpoint markRowsUncertain(Checkpoint saved) throws IOException {
+    long lastLineNumber = Math.max(saved.lineNumber(), saved.target().announcedLineNumber());
+    return new Checkpoint(
+        saved.site(),
+        saved.options(),
+        attribution,
+        inputSha256,
+        0,
+        hashRows(0),
+        saved.laterRejects(),
+        0,
+        null,
+        Map.of(),
+        new Target(origin.getId(), Map.of(), lastLineNumber, ChangedKeys.NO_CURSOR, List.of()));
   }
 
   /** Returns the file to which the import appends rejected rows after {@code checkpoint}. */
@@ -399,12 +427,12 @@ final class ImportCheckpoints {
         lostCount++;
       }
     }
-    if (2 * lostCount > target.lastRows().size() || lacksVersions(target)) {
+    if (2 * lostCount > target.lastRows().size()) {
       throw createRefusal("counts rows that the table no longer has, as after a drop or a restore");
     }
   }
 
-  /** Tells a restore from later edits exactly. Only the sampled rows show a drop. */
+  /** Tells a restore or rebuild from later edits exactly. Only the sampled rows show a drop. */
   private boolean lacksVersions(Target target) throws IOException {
     List<String> versions = Objects.requireNonNullElse(target.versions(), List.of());
     for (List<String> part : Lists.partition(versions, MAX_VERSION_COUNT)) {
