@@ -152,7 +152,7 @@ export async function getPermissions(table) {
     return { canWrite: role === "admin", canDelete: role === "admin" };
   }
   const status = JSON.parse(await fetchAuthorized("/v1/admin/status", { table }));
-  return { canWrite: true, canDelete: !status.token_hidden_fields?.length };
+  return { canWrite: true, canDelete: status.token_can_delete === true };
 }
 
 export async function listTables() {

@@ -43,8 +43,13 @@ public final class HistoryAccess {
   }
 
   private final CrdtRecord record;
-  private final Restriction restriction;
+  private final List<Member> members = new ArrayList<>();
+
+  /** The anchors of all members' limits, in their order. */
   private final List<List<Anchor>> anchorsByLimit = new ArrayList<>();
+
+  /** One of {@link Restriction#listMembers}, with its part of {@link #anchorsByLimit}. */
+  private record Member(Restriction restriction, List<List<Anchor>> anchorsByLimit) {}
 
   /**
    * Starts at the newest write of {@code record}, or else continues with the {@link #getAnchors} of
@@ -52,18 +57,22 @@ public final class HistoryAccess {
    */
   public HistoryAccess(
       Restriction restriction, CrdtRecord record, @Nullable List<List<Anchor>> anchors) {
-    this.restriction = restriction;
     this.record = record;
-    boolean isAllowed = new RecordAccess(restriction).allowsRecord(record);
-    for (Restriction.Limit limit : restriction.limits()) {
-      List<Anchor> found = List.of();
-      if (isAllowed) {
-        found =
-            anchors == null
-                ? listAnchors(limit, selectEntries(limit, record.openReader().listAll()), null)
-                : anchors.get(anchorsByLimit.size());
+    for (Restriction each : restriction.listMembers()) {
+      var member = new Member(each, new ArrayList<>());
+      boolean isAllowed = new RecordAccess(each).allowsRecord(record);
+      for (Restriction.Limit limit : each.limits()) {
+        List<Anchor> found = new ArrayList<>();
+        if (isAllowed) {
+          found.addAll(
+              anchors == null
+                  ? listAnchors(limit, selectEntries(limit, record.openReader().listAll()), null)
+                  : anchors.get(anchorsByLimit.size()));
+        }
+        anchorsByLimit.add(found);
+        member.anchorsByLimit.add(found);
       }
-      anchorsByLimit.add(new ArrayList<>(found));
+      members.add(member);
     }
   }
 
@@ -79,23 +88,33 @@ public final class HistoryAccess {
 
   /** Returns whether no older write can be visible. */
   public boolean isExhausted() {
-    return anchorsByLimit.stream().anyMatch(List::isEmpty);
+    return members.stream()
+        .allMatch(member -> member.anchorsByLimit.stream().anyMatch(List::isEmpty));
   }
 
   /** Returns what the token may see of the next older {@code write}, or null if that is nothing. */
   public @Nullable HistoryEntry render(RecordedWrite write, List<String> siteNames) {
     WriteEffect effect = write.decodeEffect();
-    boolean isAllowed = true;
-    for (int index = 0; index < anchorsByLimit.size(); index++) {
-      isAllowed &=
-          followAnchors(restriction.limits().get(index), anchorsByLimit.get(index), write, effect);
+    List<Restriction> permitting = new ArrayList<>();
+    for (Member member : members) {
+      boolean isAllowed = true;
+      for (int index = 0; index < member.anchorsByLimit.size(); index++) {
+        Restriction.Limit limit = member.restriction.limits().get(index);
+        isAllowed &= followAnchors(limit, member.anchorsByLimit.get(index), write, effect);
+      }
+      if (isAllowed) {
+        permitting.add(member.restriction);
+      }
     }
-    if (!isAllowed) {
+    if (permitting.isEmpty()) {
       return null;
     }
     List<FieldChange> changes = effect.listChanges();
     List<FieldChange> visible =
-        changes.stream().filter(change -> !restriction.hidesField(change.field())).toList();
+        changes.stream()
+            .filter(
+                change -> !permitting.stream().allMatch(each -> each.hidesField(change.field())))
+            .toList();
     return visible.isEmpty() && !changes.isEmpty() && write.operation() == Operation.UPDATE
         ? null
         : write.toEntry(visible, siteNames);

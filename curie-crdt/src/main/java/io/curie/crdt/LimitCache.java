@@ -6,9 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import io.curie.crdt.Restriction.Limit;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import java.util.List;
 
 /**
  * Lets all requests of a token share one decoded and sorted copy of its limits, which can have
@@ -26,12 +24,8 @@ final class LimitCache {
 
   private LimitCache() {}
 
-  static void encode(List<Limit> limits, ByteWriter writer) {
-    writer.writeList(limits, RestrictionLimitCodec::encode);
-  }
-
-  static List<Limit> decode(ByteReader reader) {
-    return reader.readList(items -> LIMITS.intern(RestrictionLimitCodec.decode(items)));
+  static Limit internLimit(Limit limit) {
+    return LIMITS.intern(limit);
   }
 
   static Compiled getCompiled(Limit limit) {

@@ -144,13 +144,12 @@ public sealed interface Mutation {
     }
 
     void encodeFields(ByteWriter writer) {
-      RestrictionCodec.encode(restriction, writer);
+      restriction.encode(writer);
       MutationCodec.encode(mutation, writer);
     }
 
     static Restricted decodeFields(ByteReader reader, int tag) {
-      return new Restricted(
-          RestrictionCodec.decode(reader), MutationCodec.decode(reader), tag == 30);
+      return new Restricted(Restriction.decode(reader), MutationCodec.decode(reader), tag == 30);
     }
   }
 

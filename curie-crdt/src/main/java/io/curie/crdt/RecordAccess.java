@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +27,25 @@ public final class RecordAccess {
 
   private final List<FieldMatcher> matchers = new ArrayList<>();
   private final List<byte[]> hiddenPaths = new ArrayList<>();
+  private final List<RecordAccess> alternatives;
 
   public RecordAccess(Restriction restriction) {
     for (Restriction.Limit limit : restriction.limits()) {
       matchers.add(LimitCache.getCompiled(limit).matcher());
     }
     restriction.hiddenFields().forEach(field -> hiddenPaths.add(EntryKey.encodePath(field)));
+    alternatives = restriction.alternatives().stream().map(RecordAccess::new).toList();
   }
 
   public boolean limitsRecords() {
-    return !matchers.isEmpty();
+    return !matchers.isEmpty() && alternatives.stream().allMatch(RecordAccess::limitsRecords);
   }
 
   public boolean allowsRecord(CrdtRecord record) {
+    return meetsLimits(record) || findAlternative(record) != null;
+  }
+
+  private boolean meetsLimits(CrdtRecord record) {
     for (FieldMatcher matcher : matchers) {
       if (matcher.listValues(record.openReader(), record.hasConflicts()).isEmpty()) {
         return false;
@@ -47,11 +54,22 @@ public final class RecordAccess {
     return true;
   }
 
+  /** Returns the alternative that applies to {@code record} instead of this access, if any. */
+  private @Nullable RecordAccess findAlternative(CrdtRecord record) {
+    return alternatives.isEmpty() || meetsLimits(record)
+        ? null
+        : alternatives.stream().filter(each -> each.meetsLimits(record)).findFirst().orElse(null);
+  }
+
   /**
    * Returns the size of {@code record} for a limit whose refusal the token can observe. It is 0 for
    * an inaccessible record, and counts hidden values only in whole multiples of 64 KiB.
    */
   public long getObservableSizeBytes(CrdtRecord record) {
+    RecordAccess alternative = findAlternative(record);
+    if (alternative != null) {
+      return alternative.getObservableSizeBytes(record);
+    }
     if (!record.isPresent() || !allowsRecord(record)) {
       return 0;
     }
@@ -63,6 +81,10 @@ public final class RecordAccess {
 
   /** Returns the part of {@code fields}, or of all if that is null, that is not hidden. */
   public @Nullable Projection restrictProjection(CrdtRecord record, @Nullable Projection fields) {
+    RecordAccess alternative = findAlternative(record);
+    if (alternative != null) {
+      return alternative.restrictProjection(record, fields);
+    }
     if (hiddenPaths.isEmpty()) {
       return fields;
     }
@@ -88,6 +110,10 @@ public final class RecordAccess {
    * guess could be tested against its state tag, and its length shows the counters.
    */
   public ReadContext restrictContext(CrdtRecord record, ReadContext context) {
+    RecordAccess alternative = findAlternative(record);
+    if (alternative != null) {
+      return alternative.restrictContext(record, context);
+    }
     return hiddenPaths.isEmpty()
         ? context
         : context.restrictTo(this::isVisible, computeStateTag(record));
@@ -95,6 +121,10 @@ public final class RecordAccess {
 
   /** Like {@link CrdtRecord#hasConflicts}, but it ignores the conflicts of hidden fields. */
   public boolean hasVisibleConflicts(CrdtRecord record) {
+    RecordAccess alternative = findAlternative(record);
+    if (alternative != null) {
+      return alternative.hasVisibleConflicts(record);
+    }
     if (!record.hasConflicts() || hiddenPaths.isEmpty() || record.isDeletedConcurrently()) {
       return record.hasConflicts();
     }
@@ -113,24 +143,31 @@ public final class RecordAccess {
       Mutation.Restricted write,
       @Nullable ReadContext context,
       Function<@Nullable ReadContext, List<Delta>> evaluator) {
-    checkAccess(before);
+    RecordAccess reader = Objects.requireNonNullElse(findAlternative(before), this);
+    reader.checkAccess(before);
     List<Delta> deltas;
     try {
-      deltas = evaluator.apply(translateEntityTag(before, context));
+      deltas = evaluator.apply(reader.translateEntityTag(before, context));
     } catch (CurieException e) {
-      throw e.getCode() == ErrorCode.TOO_LARGE && !hiddenPaths.isEmpty() ? createSizeError() : e;
+      throw e.getCode() == ErrorCode.TOO_LARGE && !reader.hiddenPaths.isEmpty()
+          ? createSizeError()
+          : e;
     }
     if (!write.isVersion4()) {
-      CrdtRecord after = before.applyAll(deltas);
-      checkResult(before, after);
-      checkAccess(after);
+      CurieException refusal = findRefusal(before, before.applyAll(deltas));
+      if (refusal != null) {
+        throw refusal;
+      }
     } else if (!(write.mutation() instanceof Mutation.Delete)) {
       checkResult(before, before.applyAll(deltas));
     }
     return deltas;
   }
 
-  /** Returns the error of a write that turns {@code before} into {@code after}, or null. */
+  /**
+   * Returns the error of a write that turns {@code before} into {@code after}, or null if one
+   * member of the restriction permits all of it.
+   */
   public @Nullable CurieException findRefusal(CrdtRecord before, CrdtRecord after) {
     try {
       checkAccess(before);
@@ -138,12 +175,18 @@ public final class RecordAccess {
       checkAccess(after);
       return null;
     } catch (CurieException refusal) {
+      for (RecordAccess alternative : alternatives) {
+        CurieException other = alternative.findRefusal(before, after);
+        if (other == null || other.getCode() == ErrorCode.TOO_LARGE) {
+          return other;
+        }
+      }
       return refusal;
     }
   }
 
   private void checkAccess(CrdtRecord record) {
-    if (record.isPresent() && !allowsRecord(record)) {
+    if (record.isPresent() && !meetsLimits(record)) {
       throw createRefusal();
     }
   }

@@ -11,7 +11,6 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.RevertJob;
-import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.server.audit.AuditBuffer;
@@ -49,8 +48,6 @@ public final class Gateway {
   private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
   private static final Failure RESERVED_TABLE =
       new Failure(ErrorCode.INVALID_REQUEST, "table " + Limits.SYSTEM_TABLE + " is reserved");
-
-  private static final Update EMPTY_UPDATE = Update.builder().require(Requirement.EXISTS).build();
 
   private final ShardLoop loop;
   private final Backend backend;
@@ -256,7 +253,6 @@ public final class Gateway {
       if (audit != null && !call.isReadOnly) {
         call.runningWrite = audit.startWrite(() -> call.createEvents(null));
       }
-      call.preferWritingGroup(request);
       call.submit(request);
     }
   }
@@ -338,9 +334,21 @@ public final class Gateway {
           case Request.Count count -> count.where();
           case null, default -> Where.ALL;
         },
+        returnsContexts(operation),
         group -> operation != null && table != null && isEligible(group, operation, table),
         group -> operation == null || permitsFields(group, operation),
         identity::listClaimValues);
+  }
+
+  private static boolean returnsContexts(@Nullable Request request) {
+    return switch (request) {
+      case Request.Get get -> !get.omitsContext();
+      case Request.MultiGet get -> !get.omitsContext();
+      case Request.Scan scan -> !scan.omitsContext();
+      case Request.Query query -> !query.omitsContext();
+      case Request.ReadChanges read -> !read.options().omitsContext();
+      case null, default -> false;
+    };
   }
 
   /** A read never falls back to a group with fewer records, because its result would not say so. */
@@ -408,12 +416,6 @@ public final class Gateway {
     private Credential credential;
     private AuditBuffer.@Nullable RunningWrite runningWrite;
 
-    /** The request for which a user's group is chosen. */
-    private Request groupSelector;
-
-    /** The get to repeat with the reading group, if the writing group does not reach its record. */
-    private @Nullable Request fallbackRead;
-
     /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
     private Failure tokenRefusal = UNAUTHENTICATED;
 
@@ -430,26 +432,6 @@ public final class Gateway {
       this.callback = callback;
       operation = Operation.of(request);
       isReadOnly = isReadOnly(request);
-      groupSelector = request;
-    }
-
-    /** Contexts and entity tags hold only for writes with the hidden fields of their read. */
-    void preferWritingGroup(Request wrappedRequest) {
-      if (session.getUser() == null || !(request instanceof Request.Get get)) {
-        return;
-      }
-      var write = new Request.UpdateRecord(get.table(), get.key(), EMPTY_UPDATE, null);
-      Credential writer = findCredential(session, write);
-      if (writer != null
-          && writer.allows(Role.WRITE, get.table())
-          && !writer
-              .getRestriction()
-              .hiddenFields()
-              .equals(credential.getRestriction().hiddenFields())) {
-        credential = writer;
-        groupSelector = write;
-        fallbackRead = wrappedRequest;
-      }
     }
 
     void submit(Request wrappedRequest) {
@@ -461,25 +443,6 @@ public final class Gateway {
               credential.getRestriction(),
               new Author(credential.name(), session.getUser(), null));
       loop.runGuarded(() -> backend.submit(wrappedRequest, client));
-    }
-
-    /** Returns whether it has started the get again with the user's reading group. */
-    private boolean repeatWithReadingGroup(Response result) {
-      Request read = fallbackRead;
-      fallbackRead = null;
-      if (read == null
-          || !(result instanceof Failure failure)
-          || failure.code() != ErrorCode.NOT_FOUND) {
-        return false;
-      }
-      Credential reader = findCredential(session, request);
-      if (reader == null || !operation.isAllowed(reader, getAuthorizedTable(request))) {
-        return false;
-      }
-      credential = reader;
-      groupSelector = request;
-      loop.execute(() -> submit(read));
-      return true;
     }
 
     @Nullable Failure findRefusal() {
@@ -517,7 +480,7 @@ public final class Gateway {
 
     /** Returns true, and sets {@link #tokenRefusal}, if the token no longer allows the request. */
     boolean recheckToken() {
-      Credential current = findCredential(session, groupSelector);
+      Credential current = findCredential(session, request);
       Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
       if (refusal != null) {
         tokenRefusal = refusal;
@@ -531,17 +494,13 @@ public final class Gateway {
         respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? tokenRefusal : result);
         return;
       }
-      if (repeatWithReadingGroup(result)) {
-        return;
-      }
       // A read can wait for minutes, or through a pause, during which its token may be revoked, or
       // created again with fewer permissions.
-      Credential fresh = findFreshCredential(session, groupSelector);
+      Credential fresh = findFreshCredential(session, request);
       if (fresh != null) {
         finishRead(fresh, result);
       } else {
-        refreshCredential(
-            session, groupSelector, current -> finishRead(current, result), this::respond);
+        refreshCredential(session, request, current -> finishRead(current, result), this::respond);
       }
     }
 
@@ -608,10 +567,17 @@ public final class Gateway {
         String table = AuditEvents.getTable(request);
         Credential reader =
             table == null ? null : findCredential(session, new Request.Scan(table, 1, null, null));
-        if (reader != null) {
+        if (table != null && reader != null) {
           members.put(
               "token_hidden_fields",
-              reader.getRestriction().hiddenFields().stream().map(Object::toString).toList());
+              reader.getRestriction().listMembers().stream()
+                  .flatMap(member -> member.hiddenFields().stream())
+                  .map(Object::toString)
+                  .distinct()
+                  .toList());
+          var delete = new Request.DeleteRecord(table, "key", null, Requirement.NONE, false, null);
+          Credential writer = findCredential(session, delete);
+          members.put("token_can_delete", writer != null && isEligible(writer, delete, table));
         }
         return new Response.Admin(Value.from(members));
       }

@@ -42,12 +42,13 @@ public final class AccessPolicy {
       case Request.Get _, Request.MultiGet _, Request.Scan _, Request.ReadChanges _ -> null;
       case ReadHistory _ -> null;
       case Request.Query(_, _, Where where, _, _, _, _, _) ->
-          findHiddenField(restriction, listFields(where));
+          findHiddenField(restriction.withoutLimitsOf(where), listFields(where));
       // The pattern names each component, so that a new one is not overlooked. Groupings are fields
       // of the index.
       case Request.Count(_, _, _, Where where, FieldPath aggregatedField, _) ->
           findHiddenField(
-              restriction, Stream.concat(listFields(where), Stream.ofNullable(aggregatedField)));
+              restriction.withoutLimitsOf(where),
+              Stream.concat(listFields(where), Stream.ofNullable(aggregatedField)));
       case Request.ListConflicts list ->
           findHiddenField(restriction, Stream.ofNullable(list.field()));
       case Request.UpdateRecord write ->
@@ -93,11 +94,12 @@ public final class AccessPolicy {
 
   private static Restriction resolveForIndex(
       Restriction restriction, @Nullable IndexDefinition index, Where where) {
-    Failure refusal = index == null ? null : findHiddenField(restriction, index.fields().stream());
+    Restriction remaining = restriction.withoutLimitsOf(where);
+    Failure refusal = index == null ? null : findHiddenField(remaining, index.fields().stream());
     if (refusal != null) {
       throw refusal.toException();
     }
-    return restriction.withoutLimitsOf(where);
+    return remaining;
   }
 
   private static Stream<FieldPath> listFields(Where where) {

@@ -1,7 +1,6 @@
 package io.curie.shard.catalog;
 
 import io.curie.crdt.Restriction;
-import io.curie.crdt.RestrictionCodec;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
@@ -68,7 +67,7 @@ public record AccessRules(
     }
     var restriction = new Restriction(List.copyOf(limits), hiddenFields);
     var encoded = new ByteWriter();
-    RestrictionCodec.encode(restriction, encoded);
+    restriction.encode(encoded);
     if (encoded.size() > MAX_RESTRICTION_BYTES) {
       throw CurieException.tooLarge(
           "where and hidden_fields have more than " + MAX_RESTRICTION_BYTES + " bytes");

@@ -19,6 +19,14 @@ public final class GroupCredentials {
   private static final Comparator<Credential> HIGHEST_ROLE =
       Comparator.comparing(Credential::role).reversed();
 
+  /** Reads and writes share it, so that both find the same writing group for a record. */
+  private static final Comparator<Credential> MEMBER_ORDER =
+      Comparator.comparingInt((Credential each) -> each.getRestriction().hiddenFields().size())
+          .thenComparingInt(each -> each.getRestriction().limits().size())
+          .thenComparing(HIGHEST_ROLE)
+          .thenComparing(Credential::name)
+          .thenComparing(Credential::tokenHash);
+
   /** Credentials with equal keys differ only in the values of their one limit, and in name. */
   private record MergeKey(
       boolean isCountOnly,
@@ -29,13 +37,16 @@ public final class GroupCredentials {
   private GroupCredentials() {}
 
   /**
-   * Returns the least restricted of the {@code credentials} that are eligible for a request. It has
-   * the values of all other eligible ones that differ from it only in the values of their one
-   * limit, so it permits nothing that none of them permits. If none is eligible, it returns the one
-   * with the highest role for {@code table}, or null if there is no credential.
+   * Returns the union of the {@code credentials} that are eligible for a request, which permits
+   * nothing that none of them permits. A credential with role {@code count} applies only alone, and
+   * only if it includes the records of all higher roles, because the difference of two counts could
+   * reveal a small one. If none is eligible, it returns the one with the highest role for {@code
+   * table}, or null if there is no credential.
    *
    * @param table null for a request about the whole cluster
    * @param where the request's conditions; a limit that follows from them restricts nothing
+   * @param returnsContexts puts the writing groups first, because contexts and entity tags hold
+   *     only for writes with the hidden fields of their read
    * @param permitsRequest decides among those with equally many other limits
    * @param claimReader returns the values of one of the user's claims, which may be none
    */
@@ -43,6 +54,7 @@ public final class GroupCredentials {
       List<Credential> credentials,
       @Nullable String table,
       Where where,
+      boolean returnsContexts,
       Predicate<Credential> isEligible,
       Predicate<Credential> permitsRequest,
       Function<String, List<Value>> claimReader) {
@@ -52,30 +64,86 @@ public final class GroupCredentials {
             .map(credential -> resolveClaims(credential, claimReader))
             .sorted(HIGHEST_ROLE.thenComparing(Credential::name))
             .toList();
-    Map<Object, List<Credential>> mergeable = new LinkedHashMap<>();
-    resolved.stream()
-        .filter(isEligible)
-        .forEach(
-            each -> mergeable.computeIfAbsent(getMergeKey(each), _ -> new ArrayList<>()).add(each));
-    return mergeable.values().stream()
-        .map(GroupCredentials::mergeValues)
-        .min(precedence)
-        .or(
-            () ->
-                resolved.stream()
-                    .min(
-                        Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
-                            .thenComparing(HIGHEST_ROLE)
-                            .thenComparing(precedence)))
-        .orElse(null);
+    List<Credential> eligible = resolved.stream().filter(isEligible).toList();
+    if (eligible.isEmpty()) {
+      return resolved.stream()
+          .min(
+              Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
+                  .thenComparing(HIGHEST_ROLE)
+                  .thenComparing(precedence))
+          .orElse(null);
+    }
+    List<Credential> merged = mergeGroups(eligible, precedence);
+    List<Credential> readers = merged.stream().filter(each -> each.role() != Role.COUNT).toList();
+    Credential first =
+        merged.stream()
+            .filter(each -> each.role() != Role.COUNT || includesRecords(each, readers, where))
+            .findFirst()
+            .orElseThrow();
+    if (first.role() == Role.COUNT) {
+      return first;
+    }
+    List<Credential> members = new ArrayList<>();
+    if (returnsContexts
+        && readers.stream().map(each -> each.getRestriction().hiddenFields()).distinct().count()
+            > 1) {
+      members.addAll(
+          mergeGroups(
+              eligible.stream().filter(each -> each.allows(Role.WRITE, table)).toList(),
+              MEMBER_ORDER));
+    }
+    readers.stream()
+        .sorted(
+            Comparator.comparing((Credential each) -> !permitsRequest.test(each))
+                .thenComparing(MEMBER_ORDER))
+        .forEach(members::add);
+    return createUnion(first, members);
   }
 
-  /** A limit without values, whose claim the JWT lacks, permits no record. */
+  private static List<Credential> mergeGroups(
+      List<Credential> credentials, Comparator<Credential> precedence) {
+    Map<Object, List<Credential>> mergeable = new LinkedHashMap<>();
+    credentials.forEach(
+        each -> mergeable.computeIfAbsent(getMergeKey(each), _ -> new ArrayList<>()).add(each));
+    return mergeable.values().stream()
+        .map(GroupCredentials::mergeValues)
+        .sorted(precedence)
+        .toList();
+  }
+
+  private static boolean includesRecords(Credential outer, List<Credential> others, Where where) {
+    Restriction remaining = outer.getRestriction().withoutLimitsOf(where);
+    return others.stream()
+        .map(Credential::getRestriction)
+        .allMatch(each -> permitsNoRecord(each) || remaining.includesRecordsOf(each));
+  }
+
+  /** The result has the role of {@code first}, and the names of the members that it needs. */
+  private static Credential createUnion(Credential first, List<Credential> members) {
+    List<Credential> effective =
+        members.stream().filter(each -> !permitsNoRecord(each.getRestriction())).toList();
+    if (effective.isEmpty()) {
+      return first;
+    }
+    List<Restriction> restrictions = effective.stream().map(Credential::getRestriction).toList();
+    Restriction union = Restriction.createUnion(restrictions);
+    List<Restriction> needed = union.listMembers();
+    String name =
+        needed.stream()
+            .map(member -> effective.get(restrictions.indexOf(member)).name())
+            .distinct()
+            .collect(Collectors.joining("+"));
+    return replaceRestriction(first, name, union);
+  }
+
+  /** A limit has no values if the JWT lacks its claim. */
+  private static boolean permitsNoRecord(Restriction restriction) {
+    return restriction.limits().stream().anyMatch(limit -> limit.values().isEmpty());
+  }
+
   private static Comparator<Credential> createPrecedence(
       Where where, Predicate<Credential> permitsRequest) {
-    return Comparator.comparing(
-            (Credential each) ->
-                each.getRestriction().limits().stream().anyMatch(limit -> limit.values().isEmpty()))
+    return Comparator.comparing((Credential each) -> permitsNoRecord(each.getRestriction()))
         .thenComparingInt(each -> each.getRestriction().withoutLimitsOf(where).limits().size())
         .thenComparing(each -> !permitsRequest.test(each))
         .thenComparing(each -> each.role() == Role.COUNT)
@@ -125,7 +193,12 @@ public final class GroupCredentials {
 
   private static Credential replaceLimits(
       Credential credential, String name, List<Restriction.Limit> limits) {
-    var restriction = new Restriction(limits, credential.getRestriction().hiddenFields());
+    return replaceRestriction(
+        credential, name, new Restriction(limits, credential.getRestriction().hiddenFields()));
+  }
+
+  private static Credential replaceRestriction(
+      Credential credential, String name, Restriction restriction) {
     return new Credential(
         name,
         credential.role(),

@@ -1,7 +1,6 @@
 package io.curie.shard.record;
 
 import io.curie.control.api.EpochService;
-import io.curie.crdt.RestrictionCodec;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.ReadHistory;
@@ -28,7 +27,7 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
     ReplicaRequest.PartitionKey key = siteClient.getPartitionKey(request.table(), request.key());
     // A cursor holds what the token's limits have proved so far, so no other token may use it.
     var scope = new ByteWriter().writeString("history").writeBytes(key.key().toBytes());
-    RestrictionCodec.encode(siteClient.restriction(), scope);
+    siteClient.restriction().encode(scope);
     HistoryPosition after =
         request.cursor() == null
             ? null

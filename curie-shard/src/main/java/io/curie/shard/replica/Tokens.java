@@ -2,7 +2,6 @@ package io.curie.shard.replica;
 
 import io.curie.control.api.CoordinatorTermMark;
 import io.curie.crdt.Restriction;
-import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
@@ -72,7 +71,7 @@ public final class Tokens {
     alternate = shared.alternate == null ? null : new Tokens(shared.alternate, restriction);
     // No scope has a negative length, so no token contains a part of this key.
     var label = new ByteWriter().writeInt(-1);
-    RestrictionCodec.encode(restriction, label);
+    restriction.encode(label);
     cipher = new CursorCipher(mac.doFinal(label.toByteArray()));
   }
 

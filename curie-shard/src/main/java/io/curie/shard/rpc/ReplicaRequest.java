@@ -7,7 +7,6 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
-import io.curie.crdt.RestrictionCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
@@ -90,12 +89,12 @@ public sealed interface ReplicaRequest {
   @Tag(90)
   record Restricted(Restriction restriction, ReplicaRequest request) implements ReplicaRequest {
     void encodeFields(ByteWriter writer) {
-      RestrictionCodec.encode(restriction, writer);
+      restriction.encode(writer);
       ReplicaRequestCodec.encode(request, writer);
     }
 
     static Restricted decodeFields(ByteReader reader) {
-      return new Restricted(RestrictionCodec.decode(reader), ReplicaRequestCodec.decode(reader));
+      return new Restricted(Restriction.decode(reader), ReplicaRequestCodec.decode(reader));
     }
   }
 

@@ -1,0 +1,175 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.Json;
+import io.curie.cli.dev.ClusterShape;
+import io.curie.cli.dev.DevCluster;
+import io.curie.cli.dev.RunOptions;
+import io.curie.support.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A user with several groups may do what any of them permits, and nothing else. */
+@Timeout(300)
+final class GroupUnionTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static Path directory;
+
+  private static DevCluster cluster;
+  private static MockProvider provider;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path providerDirectory) throws Exception {
+    provider = new MockProvider(providerDirectory);
+    cluster = DevCluster.create(directory, ClusterShape.of(1, 1));
+    execute(
+            "provider %s --audience curie --provider-ca-file %s"
+                .formatted(provider.issuer, provider.caCertificate))
+        .assertSuccess();
+    cluster.start(RunOptions.SMALL);
+    for (String group :
+        List.of(
+            "clinic --role write -w region=south -w clinic=c12",
+            "north --role write -w region=north",
+            "clerks --role write -w region=north --hide hiv",
+            "west --role read -w region=west --hide notes",
+            "analysts --role read --hide hiv,notes",
+            "readers --role read",
+            "charts --role count -w region=west")) {
+      execute("token create %s --group %s".formatted(group.split(" ", -1)[0], group))
+          .assertSuccess();
+    }
+    createTable("cases");
+    execute("index create cases by_status status").assertSuccess();
+    execute("index create cases by_hiv region hiv").assertSuccess();
+    Polling.waitUntil(
+        "the indexes are ready",
+        Duration.ofSeconds(60),
+        () -> execute("index list cases").output().split("ready", -1).length == 3);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    provider.close();
+    cluster.close();
+  }
+
+  private static void createTable(String table) {
+    execute("table create " + table + " --history-days 3").assertSuccess();
+    for (String region : List.of("north", "south", "west", "east")) {
+      execute(
+              "update %s %2$s --set region=%2$s --set clinic=c12 --set status=open --set hiv=secret --set notes=text"
+                  .formatted(table, region))
+          .assertSuccess();
+    }
+  }
+
+  private static CommandResult execute(String commandLine) {
+    return CommandResult.execute(commandLine + " --directory " + directory);
+  }
+
+  private static CommandResult execute(String groups, String commandLine) throws Exception {
+    String token = provider.signClaims(provider.createClaims("u", groups.split(",", -1)));
+    return execute(
+        commandLine + " --token-file " + Files.writeString(directory.resolve("token"), token));
+  }
+
+  private static List<JsonNode> readLines(String groups, String commandLine) throws Exception {
+    return execute(groups, commandLine).assertSuccess().getLines().stream()
+        .map(Json::parse)
+        .toList();
+  }
+
+  private static JsonNode scanRecord(String groups, String arguments, String key) throws Exception {
+    return readLines(groups, "scan " + arguments).stream()
+        .filter(record -> record.path("key").asText().equals(key))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void readsReachTheRecordsOfEachGroup() throws Exception {
+    String groups = "clinic,clerks,west";
+
+    assertThat(readLines(groups, "scan cases"))
+        .map(
+            each ->
+                each.path("key").asText()
+                    + each.path("fields").has("hiv")
+                    + each.path("fields").has("notes"))
+        .containsExactlyInAnyOrder("northfalsetrue", "southtruetrue", "westtruefalse");
+    assertThat(execute(groups, "count cases by_status -w status=open").output()).contains("3");
+    execute(groups, "get cases south").assertSuccess();
+    execute(groups, "get cases east").assertFailure(3, "not_found");
+    assertThat(execute(groups, "history cases south").output()).contains("secret", "text");
+    assertThat(execute(groups, "history cases north").output())
+        .contains("text")
+        .doesNotContain("secret");
+    assertThat(execute(groups, "history cases east").output()).doesNotContain("open");
+  }
+
+  @Test
+  void conditionNeedsItsFieldInAllRecordsThatItCanMatch() throws Exception {
+    assertThat(execute("north,analysts", "query cases by_hiv -w region=north").output())
+        .contains("north");
+    execute("north,analysts", "query cases by_hiv -w region=west").assertFailure(1, "forbidden");
+    execute("clerks,west", "query cases by_hiv -w region=north").assertFailure(1, "forbidden");
+    assertThat(execute("clerks,readers", "query cases by_hiv -w region=north").output())
+        .contains("north");
+  }
+
+  @Test
+  void countingGroupReplacesNoGroupWithOtherRecords() throws Exception {
+    assertThat(
+            execute("clinic,charts", "count cases by_status -w status=open")
+                .assertSuccess()
+                .output())
+        .contains("1");
+  }
+
+  @Test
+  void scannedRecordHasTheFieldsAndContextOfItsWritingGroup() throws Exception {
+    createTable("visits");
+
+    assertThat(scanRecord("clerks,readers", "visits", "north").path("fields").has("hiv")).isFalse();
+    assertThat(
+            execute("clerks,readers", "get visits north --omit-context")
+                .parseJson()
+                .at("/fields/hiv")
+                .asText())
+        .isEqualTo("secret");
+    assertThat(scanRecord("north,analysts", "visits", "west").path("fields").has("hiv")).isFalse();
+    String context = scanRecord("north,analysts", "visits", "north").path("context").asText();
+    execute("north,analysts", "delete visits north --context " + context).assertSuccess();
+  }
+
+  @Test
+  void eachWritingGroupWritesItsOwnRecords() throws Exception {
+    createTable("tests");
+    String groups = "clinic,clerks,west";
+
+    execute(groups, "update tests north --set notes=edited --overwrite").assertSuccess();
+    execute(groups, "update tests south --set notes=edited --overwrite").assertSuccess();
+    execute(groups, "update tests south --set hiv=edited --overwrite").assertSuccess();
+    execute(groups, "update tests new --set region=south --set clinic=c12").assertSuccess();
+    for (String arguments :
+        List.of(
+            "north --set hiv=edited",
+            "north --set region=south",
+            "west --set status=closed",
+            "other --set region=south")) {
+      execute(groups, "update tests " + arguments + " --overwrite").assertFailure(1, "forbidden");
+    }
+  }
+}
