@@ -16,5 +16,7 @@
   - A least share of 2% left no failure in the first 6 s at 80%, but 3,666 at 90%. It would also slow a loaded site's heals and refills up to five times.
   - Suspending background work for up to 2 s while most requests wait over 50 ms moved the first failure at 80% from 6 s to 8. Both runs had then transferred
     about 2,600 of 5,600 rows, so pacing only postpones the failures.
+- **No pacing can fix it.** The test's heal transfers every key. By the figures above, the second versions alone then add a third to the store's operations, which 90% of the capacity has no room for. The slowest request grows from 0.1 s in the first second to 1 s in the tenth.
+- **Compared with 0.3.0:** `HealLatencyBenchmark 1 12 40000 50000` and seed 2 take 9.6 s in both, with equal store writes, no failure, and a p99 of 50 and 40 ms against 47 and 37.
 - **Left to try:** [joining on each read](../prepared-records.md#options) would spare writes the second version, but moves its cost to the reads after the admission.
 - **Test:** `OverloadTest.replayNearSaturationFailsNoRequest`, which is expected to fail.

@@ -28,7 +28,9 @@ One run each on 2 x 3 nodes with 256 MiB of heap, without the optimizing compile
   blocks all keys. The leader's unapplied writes cannot simply count as unacknowledged, because a faster follower may have shown them.
 - **Still open.** The writes and queries of the update's own partition wait for its evaluation, so many concurrent ones still time out. A write's dot is its position among the
   partition's writes, so none can overtake. That needs two entries: one that stores the request in the replicated state and locks its key, and a later one that takes the dot.
-  Snapshots, salvages and purges would all have to carry the stored request. The shard's thread still renders each response,
+  Snapshots, salvages and purges would all have to carry the stored request. And that alone would not do: the deltas, the history entry and the new record all contain the dot,
+  so an evaluation that precedes its dot must be stamped again afterward, in a time that does not depend on the record's size. Reserving the dots instead needs their number, which a rejection changes.
+  Answering a later write early fails for the same reason, because its version names its dot. The shard's thread still renders each response,
   merges a key that a request needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
 - **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. Throughput was not measured.
 - **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. The mutation `get-awaits-own-key` makes a get stale. `slowUpdateDelaysNoWriteOfAnotherKey` is expected to fail.
