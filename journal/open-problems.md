@@ -55,7 +55,7 @@ None of these has been reproduced with a control, and none has a test.
 - A snapshot that opens just after an erasure delays its purge for as long as it lasts. One load under faults ended with two disks of 900 MiB full for over 3 minutes; the cause is unknown.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
 - A catch-up that is kept for a lost source can keep a relay running, and delay a purge on a shard that leads nothing.
-- Each write outside a batch logs its restriction, so a `where` of 2,000 values can fill a shard's pending writes. A revert's plan excludes the other long reads of a small shard.
+- A revert's plan excludes the other long reads of a small shard.
 
 ### Access, clients and import
 
@@ -70,6 +70,7 @@ None of these has been reproduced with a control, and none has a test.
 Each counts as a bug until its cause is known.
 
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
+- In a passing run of `RequestBurstTest` on saturated cores, two nodes handed the coordinator's role back and forth every 20 ms, for about 100 terms. Each may have held the other's weight for the higher one.
 - One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart (no log of it remains), `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On saturated cores, 700 writers of 40 KB [still get](bugs/write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
