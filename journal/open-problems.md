@@ -13,7 +13,6 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Weak tests
 
-- `LiveValuesPropertyTest` allows, but does not require, the increments that a concurrent form has confirmed. `ProtectedWritePropertyTest` ignores the bases of forms.
 - `mayBeRecommitted` still turns off four of the simulator's checks for batches in a rollback's image.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
@@ -44,10 +43,10 @@ None of these has been reproduced with a control, and none has a test.
 - After the loss of all sites, a scheduled backup of the empty cluster becomes the latest, so `backup restore` changes nothing and exits with 0. A salvage's tokens are then valid at once, although a revocation may have been lost.
 - `restore-table` accepts its source as the target, and then brings back deleted records. A restore or rejoin does not compare the resulting records. One damaged salvage of a running site blocks a rejoin.
 - `backup create` of 0.3.1 fails against nodes of 0.3.0 with a decoding error. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
-- Seen by a fuzzer: the revert of a job that kept and then deleted a confirmed record restores it as marked. A marked record stays present, and empty, after a revert and the removal of its last field. A job that removes a counter and increments it to the same number is not undone, and a repeated revert later lowered that counter.
-- A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted. After a revert, the other of two values with equal event times can be displayed.
+- A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted.
 - `ReturnTracker` and `as_of` use the coordinator's own clock. `SiteClock` trusts announcements that were queued during a pause.
-- No random workload of the simulator or of `curie check` sends a revert; only `RevertFaultTest` does. The reference model of reverts covers registers, elements and counters.
+- The reference model of reverts covers registers, elements, objects, counters and forms, but not the marks of deletes. Those are compared only with the record before the job. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
+- Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
 
 ### Disks, memory and replication
 
@@ -63,7 +62,6 @@ None of these has been reproduced with a control, and none has a test.
 - No test compares the responses of two clusters that differ only in what a token may not see.
 - Java's `revertJob` reports the failure of a later page as not applied, and Python's drops the earlier results. The three clients share no set of fault scenarios.
 - An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
-- A conflict of types is ordered by time only while one of its values has an event time.
 
 ## Unexplained failures
 

@@ -89,7 +89,8 @@ It was replaced by the specification in docs/history.md: `JobHistory` says which
 
 - An earlier revert matters in one way only. An entry that it has copied is replaced by its copy, or a repetition would restore a second object beside the first.
 - A repetition does not remove a restored value whose blocking write arrived later. It is a foreign value, and a user may have seen it.
-- A restored value gets a dot of the reverting site. So of two conflicting values with the same millisecond, the other one may be displayed afterward.
+- A restored value gets a dot of the reverting site, so the values with the same millisecond are [written again](bugs/revert-changes-event-times.md) too.
+- A removal leaves what a concurrent form has read, but a revert does not. So a revert also [lists the writes that it cancels](bugs/form-base-keeps-reverted-write.md).
 
 ## Cost
 

@@ -5,7 +5,7 @@
   A form was also accepted although its counter had been assigned since the read.
 - **Cause:** The base of the form's difference includes the job's increment, and stands for it once that is gone. The revert took the base for a foreign assignment, and `Baseline` for the unchanged counter.
 - **Fix:** A revert removes a base that adds exactly the job's writes. `Baseline` also compares the counter without its bases.
-- **Still open:** The number is right only after a repeated revert. A revert removes a run or an assignment as any other write does, so a merge cannot tell the two apart.
+- **Replaced:** The number was right only after a repeated revert, so [another mechanism](form-base-keeps-reverted-write.md) has replaced this rule of the revert.
 - **Failed attempt:** A third revert restored the base that the second had removed.
 - **Cost:** A form also gets `precondition_failed` if a concurrent removal has reached its site since the read, as in 0.3.0.
 - **Tests:** `FormRevertTest` and `CounterAssignmentTest.baseDoesNotHideAnAssignmentSinceTheRead`.

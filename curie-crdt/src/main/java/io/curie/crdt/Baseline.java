@@ -314,7 +314,7 @@ final class Baseline {
   }
 
   /** Returns what remains of {@link #listCounterEntries}, without any later increment. */
-  private List<Entry> listRemainingCounterEntries(byte[] path) {
+  List<Entry> listRemainingCounterEntries(byte[] path) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     if (context == null) {
       return entries;

@@ -12,8 +12,10 @@ import java.util.Map;
  *
  * @param objects each marker with the entries that it hides if it loses, the highest stamp first
  * @param shared sets, counters, and the leaves that were written individually; may have no entries
+ * @param isRetracted whether a message has written a register after all objects, and a shared entry
+ *     is no earlier. The map then displays only its shared entries.
  */
-record ConcurrentObjects(List<Field> objects, Field shared) {
+record ConcurrentObjects(List<Field> objects, Field shared, boolean isRetracted) {
   static ConcurrentObjects of(Field field) {
     List<Field> objects = new ArrayList<>();
     Map<Dot, Field> objectsByDot = new HashMap<>();
@@ -32,12 +34,28 @@ record ConcurrentObjects(List<Field> objects, Field shared) {
       owner.entries().add(entry);
     }
     objects.sort((left, right) -> right.getStamp().compareTo(left.getStamp()));
-    return new ConcurrentObjects(objects, shared);
+    boolean isRetracted =
+        !objects.isEmpty()
+            && supersedes(field.entries(), field.pathLength(), objects.getFirst().getStamp())
+            && field.getDisplayedKind() == EntryKey.CHILD;
+    return new ConcurrentObjects(objects, shared, isRetracted);
+  }
+
+  /** Returns whether a field's sorted {@code entries} have a timed register after {@code stamp}. */
+  static boolean supersedes(List<Entry> entries, int pathLength, Stamp stamp) {
+    return entries.reversed().stream()
+        .takeWhile(entry -> entry.getKindAt(pathLength) == EntryKey.REGISTER)
+        .map(Entry::stamp)
+        .anyMatch(
+            later ->
+                later.hasEventTime()
+                    && later.ordersTypes()
+                    && later.getTimeMillis() > stamp.getTimeMillis());
   }
 
   /** Returns the displayed map. The field must have one. */
   Field getDisplayedValue() {
-    return objects.isEmpty() ? shared : merge(shared.entries(), objects.getFirst());
+    return objects.isEmpty() || isRetracted ? shared : merge(shared.entries(), objects.getFirst());
   }
 
   /**

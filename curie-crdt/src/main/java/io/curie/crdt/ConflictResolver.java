@@ -35,7 +35,7 @@ final class ConflictResolver {
           "discard names a field that had no conflict in the context's read");
     }
     var ids = new ValueIds(discard.ids());
-    List<Entry> entries = hiddenObjects.listVisibleEntries(path);
+    List<Entry> entries = hiddenObjects.listEntriesOfFirstMaps(path);
     if (!delta.getRules().isLegacy()) {
       checkNamesNoHiddenValue(delta.getRecord(), path, hiddenObjects.findDots(path), ids);
     }
@@ -109,7 +109,8 @@ final class ConflictResolver {
   private static void checkNamesNoFormerMap(Field field, ValueIds ids) {
     if (ids.containsMap()
         && field.getKind() == EntryKey.MARKER
-        && !ConcurrentObjects.of(field).shared().entries().isEmpty()) {
+        && !ConcurrentObjects.of(field).shared().entries().isEmpty()
+        && !ConcurrentObjects.of(field).isRetracted()) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "discard names a map whose members have become part of an object; read the record again");

@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.MalformedDataException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +32,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A base accompanies an increment that is the difference from a number that its writer read. It
  * is an assignment of that number, which changes nothing while the increments that it includes
  * remain. After their concurrent removal, the counter is the entered number instead of the bare
- * difference. A base has no effect beside a proper assignment.
+ * difference. A base has no effect beside a proper assignment. It outlasts a removal, but not a
+ * revert: a {@link Cancellation} takes the job's writes out of its number.
  *
  * <pre>
- * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot [BASE] | CONDITIONAL dot
- * total value = amount, after list(bytes(key of a floor) bytes(floor value)) in an assignment
+ * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot [BASE] | (CONDITIONAL | CANCELLATION) dot
+ * total value = [list(bytes(key of a floor) bytes(floor value)) in an assignment]
+ *               [bytes(details) in a base or a subtraction] amount
  * floor value = varint(sequence of the observed total) amount
  *             | varint(sequence of the writer's last change) total value of an assignment
+ *             | varint(sequence of its own dot) bytes(cancellation) amount
  * amount      = two's complement, big-endian, of any length
  * </pre>
  */
@@ -51,6 +56,9 @@ final class Counters {
 
   /** Follows the assignments. */
   private static final byte CONDITIONAL = (byte) 0x81;
+
+  /** Follows the conditional floors, which it needs to have been applied. */
+  private static final byte CANCELLATION = (byte) 0x82;
 
   /** Of assignments: the bases last, and otherwise the latest first. */
   private static final Comparator<Entry> DISPLAY_ORDER =
@@ -67,11 +75,26 @@ final class Counters {
   }
 
   /** Like {@link #createAssignment}, for the base of a difference. */
-  static Entry createBase(byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
+  static Entry createBase(
+      byte[] path, BigInteger amount, List<Entry> floors, BaseTerms terms, Stamp stamp) {
     return Entry.of(
         createAssignmentKey(path, stamp.dot(), /* isBase= */ true),
-        appendAssignedValue(new ByteWriter(), amount, floors),
+        appendDetails(appendFloors(new ByteWriter(), floors), terms.toBytes(), amount),
         stamp);
+  }
+
+  static Entry createCancellation(byte[] path, byte[] details, Stamp stamp) {
+    var key = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER).writeByte(CANCELLATION);
+    DotCodec.encode(stamp.dot(), key);
+    return Entry.of(
+        key.writeByte(EntryKey.FLOOR).toByteArray(),
+        appendDetails(
+            new ByteWriter().writeVarLong(stamp.dot().sequence()), details, BigInteger.ZERO),
+        stamp);
+  }
+
+  static byte[] appendDetails(ByteWriter value, byte[] details, BigInteger amount) {
+    return value.writeBytes(details).writeRaw(amount.toByteArray()).toByteArray();
   }
 
   /** Returns an entry that makes assignments of {@code amount} include {@code floors}. */
@@ -100,7 +123,7 @@ final class Counters {
       Entry entry, BigInteger amount, List<Entry> floors, Stamp stamp) {
     byte[] path = entry.copyPrefix(entry.pathLength());
     return isBase(entry)
-        ? createBase(path, amount, floors, stamp)
+        ? createBase(path, amount, floors, BaseTerms.of(entry), stamp)
         : createAssignment(path, amount, floors, stamp);
   }
 
@@ -123,13 +146,17 @@ final class Counters {
 
   private static byte[] appendAssignedValue(
       ByteWriter value, BigInteger amount, List<Entry> floors) {
+    return appendFloors(value, floors).writeRaw(amount.toByteArray()).toByteArray();
+  }
+
+  private static ByteWriter appendFloors(ByteWriter value, List<Entry> floors) {
     value.writeVarInt(floors.size());
     for (Entry floor : floors) {
       value
           .writeBytes(floor.copyPrefix(floor.keyLength()))
           .writeBytes(floor.readValue().readRaw(floor.valueLength()));
     }
-    return value.writeRaw(amount.toByteArray()).toByteArray();
+    return value;
   }
 
   /** Returns the floors inside an assignment or a conditional floor. */
@@ -209,14 +236,15 @@ final class Counters {
     return suffix.readByte() == BASE;
   }
 
+  static boolean isProperAssignment(Entry entry) {
+    return isAssignment(entry) && !isBase(entry);
+  }
+
   /**
-   * Returns the sorted {@code entries} of a counter without their bases, if those change no value.
+   * Returns the assignment or base that gives a counter's {@code entries} their displayed value.
    */
-  static List<Entry> removeRedundantBases(List<Entry> entries) {
-    List<Entry> others = removeBases(entries);
-    return others.size() == entries.size() || !listValues(others).equals(listValues(entries))
-        ? entries
-        : others;
+  static @Nullable Entry findDisplayedAssignment(List<Entry> entries) {
+    return entries.stream().filter(Counters::isAssignment).min(DISPLAY_ORDER).orElse(null);
   }
 
   static List<Entry> removeBases(List<Entry> entries) {
@@ -282,6 +310,11 @@ final class Counters {
         && entry.bytes()[entry.offset() + entry.pathLength() + 1] == CONDITIONAL;
   }
 
+  static boolean isCancellation(Entry entry) {
+    return entry.getKind() == EntryKey.COUNTER
+        && entry.bytes()[entry.offset() + entry.pathLength() + 1] == CANCELLATION;
+  }
+
   /** Returns null unless the counter's {@code entry} is that of an idempotent increment. */
   static @Nullable Long findIncrementId(Entry entry) {
     ByteReader suffix = readRun(entry);
@@ -303,7 +336,7 @@ final class Counters {
 
   private static ByteReader readRun(Entry entry) {
     ByteReader suffix = entry.readKeySuffix();
-    suffix.skip(isAssignment(entry) || isConditionalFloor(entry) ? 1 : 0);
+    suffix.skip(isAssignment(entry) || isConditionalFloor(entry) || isCancellation(entry) ? 1 : 0);
     return suffix;
   }
 
@@ -330,6 +363,8 @@ final class Counters {
     var writer = new ByteWriter().writeRaw(key);
     if (entry.isFloor()) {
       writer.writeVarLong(getLastSequence(entry));
+    } else if (isSubtraction(entry)) {
+      writer.writeBytes(skipFloors(entry).readBytes());
     }
     byte[] bytes = writer.writeRaw(getAmount(entry).subtract(base).toByteArray()).toByteArray();
     return Entry.wrap(bytes, 0, key.length, bytes.length - key.length, stamp, entry.ordinal());
@@ -340,7 +375,7 @@ final class Counters {
       return createAssignmentKey(path, run, isBase(entry));
     }
     if (isSubtraction(entry)) {
-      return Subtraction.of(entry).createKey(path, run);
+      return Subtraction.replaceDotInKey(entry, run);
     }
     Long id = findIncrementId(entry);
     return id != null ? createIdempotentKey(path, run, id) : createTotalKey(path, run);
@@ -366,6 +401,24 @@ final class Counters {
   }
 
   static BigInteger getAmount(Entry entry) {
+    ByteReader reader = skipFloors(entry);
+    if (entry.isFloor() ? isCancellation(entry) : isBase(entry) || isSubtraction(entry)) {
+      reader.skip(reader.readVarInt());
+    }
+    return readAmount(reader);
+  }
+
+  /** Returns a reader of the details of a base, a subtraction or a cancellation. */
+  static ByteReader readDetails(Entry entry) {
+    return new ByteReader(skipFloors(entry).readBytes());
+  }
+
+  /** Decodes an amount that is preceded by its length. */
+  static BigInteger decodeAmount(ByteReader reader) {
+    return readAmount(new ByteReader(reader.readBytes()));
+  }
+
+  private static ByteReader skipFloors(Entry entry) {
     ByteReader reader = entry.readValue();
     if (entry.isFloor()) {
       reader.readVarLong();
@@ -375,7 +428,7 @@ final class Counters {
         reader.skip(reader.readVarInt());
       }
     }
-    return readAmount(reader);
+    return reader;
   }
 
   /** Returns whether {@link #listIncludedFloors} accepts {@code entry}. */
@@ -515,5 +568,20 @@ final class Counters {
 
   static List<Entry> selectIncrements(List<Entry> entries) {
     return Entries.filter(entries, entry -> !isAssignment(entry));
+  }
+
+  static void checkRange(BigInteger value, BigInteger amount) {
+    BigInteger newValue = value.add(amount);
+    // A merge can exceed the range; increments toward zero are then still allowed.
+    if (newValue.bitLength() >= Long.SIZE && newValue.signum() == amount.signum()) {
+      throw CurieException.invalidRequest("increment would overflow the 64-bit counter");
+    }
+  }
+
+  static List<Entry> addIdempotentFloors(List<Entry> floors, List<Entry> observed) {
+    Set<Entry> allFloors = new TreeSet<>(Entry::compareKey);
+    allFloors.addAll(floors);
+    allFloors.addAll(collectIdempotentFloors(observed).values());
+    return List.copyOf(allFloors);
   }
 }

@@ -37,7 +37,8 @@ public final class CrdtRecord {
   public static final CrdtRecord EMPTY = new CrdtRecord(new byte[0], 0, null, null, null, 0);
 
   /**
-   * In {@link #pruneFloors}, the owner of a tombstone, which any site may need. No actor has it.
+   * In {@link #pruneFloors}, the owner of a tombstone or a {@link Cancellation}, which any site may
+   * need. No actor has it.
    */
   public static final int ALL_OWNERS = -1;
 
@@ -156,16 +157,7 @@ public final class CrdtRecord {
     if (!isPresent()) {
       return true;
     }
-    // A tombstone of format version 3 always counts, because the stored lists have its record.
-    List<Entry> entries = listStoredOutline();
-    return Entries.pruneOrphanFloors(
-                entries,
-                floor ->
-                    floor.getKind() == EntryKey.TOMBSTONE
-                        ? !Existence.needsTombstones(openReader())
-                        : !ConditionalFloors.isEffective(floor, entries))
-            .size()
-        < entries.size();
+    return OrphanFloors.hasCandidate(listStoredOutline(), Existence.needsTombstones(openReader()));
   }
 
   public boolean hasTombstone() {
@@ -408,15 +400,7 @@ public final class CrdtRecord {
     }
     List<Entry> before = listStoredEntries();
     boolean needsTombstones = isPresent() && Existence.needsTombstones(openReader());
-    List<Entry> after =
-        Entries.pruneOrphanFloors(
-            before,
-            floor ->
-                floor.isTombstone()
-                    ? !needsTombstones && isSeenByOwner.test(ALL_OWNERS, floor.getDot())
-                    : !ConditionalFloors.isEffective(floor, before)
-                        && isRunPrunable.test(Counters.getRun(floor))
-                        && isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
+    List<Entry> after = OrphanFloors.prune(before, needsTombstones, isSeenByOwner, isRunPrunable);
     return isUnchanged(before, after) ? this : create(getFrontier(), after, 0);
   }
 

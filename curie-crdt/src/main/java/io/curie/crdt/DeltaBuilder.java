@@ -265,6 +265,13 @@ final class DeltaBuilder {
   /** Like {@link #advanceTimestamp}, and also before the values of other types. */
   void advancePastOtherTypes() {
     advanceTimestamp();
+    // The dot does not decide between types with one time.
+    stamp = new Stamp(stamp.dot(), Math.min(stamp.timestampMillis() + 1, Fragment.MAX_TIMESTAMP));
+    orderTypesByTime();
+  }
+
+  /** Gives this write the {@link Stamp#ORDERS_TYPES_BIT}, before it adds an entry. */
+  void orderTypesByTime() {
     stamp = new Stamp(stamp.dot(), stamp.timestampMillis() | Stamp.ORDERS_TYPES_BIT);
   }
 
@@ -439,7 +446,16 @@ final class DeltaBuilder {
 
   /** Returns the total that the run of {@code total} had at the read, if it had one. */
   private @Nullable Entry findObservedTotal(Entry total) {
-    return context == null || isObserved(total) ? total : context.findTotal(total);
+    if (context == null || isObserved(total)) {
+      return total;
+    }
+    Entry observed = context.findTotal(total);
+    if (observed != null
+        && Subtraction.followsTotal(listStoredEntries(Slot.getKey(total)), observed)) {
+      // The floor could divide a part, whose cancellation some sites may have pruned.
+      throw UnreadRevert.createError();
+    }
+    return observed;
   }
 
   private void addObservedFloor(Entry total) {
@@ -451,7 +467,7 @@ final class DeltaBuilder {
 
   void incrementCounter(byte[] path, BigInteger amount) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
-    checkCounterRange(Counters.getValue(entries), amount);
+    Counters.checkRange(Counters.getValue(entries), amount);
     Entry total = findContinuedTotal(entries);
     if (total == null) {
       startRun(path, amount);
@@ -515,7 +531,7 @@ final class DeltaBuilder {
   /** Like {@link #incrementCounter}, but concurrent increments with one {@code id} count once. */
   void addIdempotentIncrement(byte[] path, BigInteger amount, long id) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
-    checkCounterRange(Counters.getValue(entries), amount);
+    Counters.checkRange(Counters.getValue(entries), amount);
     Set<Long> usedIds = Counters.collectIdempotentFloors(entries).keySet();
     long storedId = Counters.computeIncrementId(id, amount);
     while (usedIds.contains(storedId)) {
@@ -541,7 +557,7 @@ final class DeltaBuilder {
       includedFloors = Counters.createFloors(observed);
     } else {
       BigInteger observedValue = Counters.getValue(observed);
-      checkCounterRange(observedValue, value.subtract(observedValue));
+      Counters.checkRange(observedValue, value.subtract(observedValue));
       replace(EntryKey.appendKind(path, EntryKey.COUNTER));
     }
     long previousSize = addedSize;
@@ -554,21 +570,14 @@ final class DeltaBuilder {
   }
 
   /** Adds the base of a difference from {@code value}, and removes the observed bases. */
-  void replaceBase(byte[] path, List<Entry> observed, BigInteger value) {
+  void replaceBase(byte[] path, List<Entry> observed, BigInteger value, BaseTerms terms) {
     for (Entry entry : reader.list(Counters.createAssignmentPrefix(path))) {
       if (Counters.isBase(entry)) {
         clearNamed(entry.copyPrefix(entry.keyLength()), _ -> true);
       }
     }
-    List<Entry> floors = addIdempotentFloors(Counters.createFloors(observed), observed);
-    add(Counters.createBase(path, value, floors, stamp));
-  }
-
-  private static List<Entry> addIdempotentFloors(List<Entry> floors, List<Entry> observed) {
-    Set<Entry> allFloors = new TreeSet<>(Entry::compareKey);
-    allFloors.addAll(floors);
-    allFloors.addAll(Counters.collectIdempotentFloors(observed).values());
-    return List.copyOf(allFloors);
+    List<Entry> floors = Counters.addIdempotentFloors(Counters.createFloors(observed), observed);
+    add(Counters.createBase(path, value, floors, terms, stamp));
   }
 
   /** Adds an assignment that also includes any copy of an {@code observed} idempotent increment. */
@@ -576,7 +585,7 @@ final class DeltaBuilder {
       byte[] path, List<Entry> observed, BigInteger value, List<Entry> includedFloors) {
     add(
         Counters.createAssignment(
-            path, value, addIdempotentFloors(includedFloors, observed), stamp));
+            path, value, Counters.addIdempotentFloors(includedFloors, observed), stamp));
   }
 
   /** Adds a {@linkplain ConditionalFloors conditional floor} of the {@code observed} increments. */
@@ -591,14 +600,6 @@ final class DeltaBuilder {
             .map(existing -> Counters.replaceLastSequence(existing, stamp.dot().sequence()))
             .noneMatch(floor::hasSameValue)) {
       floors.put(floor, floor);
-    }
-  }
-
-  private static void checkCounterRange(BigInteger value, BigInteger amount) {
-    BigInteger newValue = value.add(amount);
-    // A merge can exceed the range; increments toward zero are then still allowed.
-    if (newValue.bitLength() >= Long.SIZE && newValue.signum() == amount.signum()) {
-      throw CurieException.invalidRequest("increment would overflow the 64-bit counter");
     }
   }
 

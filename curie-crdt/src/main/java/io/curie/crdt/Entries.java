@@ -109,7 +109,7 @@ final class Entries {
     return mask;
   }
 
-  /** Removes all orphan floors, and applies the {@link ConditionalFloors} among them. */
+  /** Removes all orphan floors, and applies the conditional floors and cancellations among them. */
   static List<Entry> removeOrphanFloors(List<Entry> entries) {
     List<Entry> kept = new ArrayList<>(entries.size());
     Entry previous = null;
@@ -126,6 +126,8 @@ final class Entries {
       kept.add(entry);
     } else if (Counters.isConditionalFloor(entry)) {
       ConditionalFloors.applyToAssignments(entry, kept);
+    } else if (Counters.isCancellation(entry)) {
+      Cancellation.applyEntry(entry, kept);
     }
   }
 

@@ -42,7 +42,7 @@ final class EventTimes {
             isVersion4
                 ? listVersion4Entries(reader, edit)
                 : listAffectedEntries(record, reader, edit);
-        if (entries.stream()
+        if (Subtraction.omitCancelledTotals(entries).stream()
             .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))) {
           throw new CurieException(
               ErrorCode.PRECONDITION_FAILED,

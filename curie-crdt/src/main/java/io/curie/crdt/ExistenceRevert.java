@@ -79,7 +79,11 @@ final class ExistenceRevert {
     }
     // The tombstone of a delete also voids the confirmations that it has not observed.
     List<Entry> removed = step.isDelete ? slot.before() : slot.listRemoved();
-    boolean wasConfirmed = !step.wasMarked && slot.before().stream().noneMatch(this::isJobEntry);
+    // The job's keep of an unmarked record adds a presence, which lifts no mark.
+    boolean wasConfirmed =
+        !step.wasMarked
+            && slot.before().stream()
+                .noneMatch(entry -> isJobEntry(entry) && Existence.of(entry) != Existence.PRESENCE);
     for (Entry entry : Entries.filter(removed, each -> !isJobEntry(each))) {
       switch (Existence.of(entry)) {
         case CREATION -> hadCreation = true;

@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import com.google.common.collect.Comparators;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
@@ -79,14 +78,18 @@ record Field(List<Entry> entries, int pathLength) {
   /**
    * Returns the kinds of the field's values in display order, with CHILD for a map. That order is
    * map, set, counter, register. But if an entry {@linkplain Stamp#ordersTypes orders types}, the
-   * kind with the latest entry is first.
+   * kind with the latest entry is first. Equal times keep that order, because a revert changes
+   * dots.
    */
   private List<Integer> listKinds() {
-    Map<Integer, Stamp> latestByKind = new LinkedHashMap<>();
+    Map<Integer, Long> latestByKind = new LinkedHashMap<>();
     boolean ordersTypes = false;
-    for (Entry entry : entries) {
+    // Each kind is listed, even if none of its entries has a time that counts.
+    Entries.filter(entries, entry -> !entry.isFloor())
+        .forEach(entry -> latestByKind.put(getValueKind(entry), 0L));
+    for (Entry entry : Subtraction.omitCancelledTotals(entries)) {
       if (!entry.isFloor()) {
-        latestByKind.merge(getValueKind(entry), entry.stamp(), Comparators::max);
+        latestByKind.merge(getValueKind(entry), entry.stamp().getTimeMillis(), Math::max);
         ordersTypes |= entry.stamp().ordersTypes();
       }
     }
@@ -112,6 +115,26 @@ record Field(List<Entry> entries, int pathLength) {
       }
     }
     return false;
+  }
+
+  /** Returns the descendants in conflict of the field's map, if a later value hides that map. */
+  List<Field> listHiddenConflicts() {
+    List<Field> conflicts = new ArrayList<>();
+    if (isMap() && getDisplayedKind() != EntryKey.CHILD) {
+      addConflictsOfMap(conflicts);
+    }
+    return conflicts;
+  }
+
+  private void addConflictsOfMap(List<Field> conflicts) {
+    for (Field child : ConcurrentObjects.of(this).getDisplayedValue().listChildren()) {
+      if (child.hasConflict()) {
+        conflicts.add(child);
+      }
+      if (child.isMap()) {
+        child.addConflictsOfMap(conflicts);
+      }
+    }
   }
 
   /** Returns whether this field itself has several distinct values. */
@@ -161,9 +184,10 @@ record Field(List<Entry> entries, int pathLength) {
     Map<Object, List<Field>> groups = new LinkedHashMap<>();
     if (isMap()) {
       var maps = ConcurrentObjects.of(this);
-      if (maps.objects().isEmpty()) {
+      if (maps.objects().isEmpty() || maps.isRetracted()) {
         addToGroup(groups, EntryKey.CHILD, maps.shared().entries);
-      } else {
+      }
+      if (!maps.objects().isEmpty()) {
         groupObjects(groups, maps, !rules.isLegacy());
       }
     }
@@ -253,7 +277,9 @@ record Field(List<Entry> entries, int pathLength) {
     var digest = MapDigest.relativeTo(maps.shared(), prefersOwn);
     long firstHash = digest.hashWith(first);
     long displayedHash =
-        MapDigest.relativeTo(maps.shared(), /* prefersOwn= */ false).hashWith(first);
+        maps.isRetracted()
+            ? firstHash
+            : MapDigest.relativeTo(maps.shared(), /* prefersOwn= */ false).hashWith(first);
     for (Field object : maps.objects()) {
       long hash = digest.hashWith(object);
       addToGroup(groups, hash == displayedHash ? firstHash : hash, object.entries);

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Iterables;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldChange;
 import io.curie.protocol.Limits;
@@ -60,7 +61,7 @@ final class FieldChanges {
   private void compareField(Field either, @Nullable Field before, @Nullable Field after) {
     if (before != null
         && after != null
-        && Entries.isPairwise(before.entries(), after.entries(), Entry::hasSameId)) {
+        && Entries.isPairwise(before.entries(), after.entries(), Slot::isUnchanged)) {
       return;
     }
     Field former = selectDisplayed(before);
@@ -108,8 +109,9 @@ final class FieldChanges {
     }
     if (field.getKind() == EntryKey.MARKER && !field.isSingleValued()) {
       var maps = ConcurrentObjects.of(field);
-      values.set(0, maps.getDisplayedValue());
-      for (int index = 1; index < values.size() && values.get(index).isMap(); index++) {
+      int start = Iterables.indexOf(values, Field::isMap);
+      values.set(start, maps.getDisplayedValue());
+      for (int index = start + 1; index < values.size() && values.get(index).isMap(); index++) {
         repeatableBytes -= Fragments.getLength(maps.shared().entries());
         if (repeatableBytes >= 0) {
           values.set(index, maps.getListedValue(values.get(index)));

@@ -118,7 +118,22 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
       } else if (Counters.includesFloors(entry)) {
         List<Entry> floors =
             renameFloors(Counters.listIncludedFloors(entry), otherEntries, prunedFloors);
-        renamed.add(Counters.replaceIncludedFloors(entry, floors, rename(entry.stamp())));
+        renamed.add(
+            Counters.isBase(entry)
+                ? Counters.createBase(
+                        entry.copyPrefix(entry.pathLength()),
+                        Counters.getAmount(entry),
+                        floors,
+                        BaseTerms.of(entry).rename(this),
+                        rename(entry.stamp()))
+                    .withOrdinal(entry.ordinal())
+                : Counters.replaceIncludedFloors(entry, floors, rename(entry.stamp())));
+      } else if (Counters.isCancellation(entry)) {
+        renamed.add(
+            Cancellation.of(entry)
+                .rename(this)
+                .toEntry(entry.copyPrefix(entry.pathLength()), rename(entry.stamp()))
+                .withOrdinal(entry.ordinal()));
       } else if (entry.getKind() == EntryKey.COUNTER) {
         renamed.add(
             Counters.moveToRun(
@@ -224,10 +239,17 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return new Stamp(rename(stamp.dot()), stamp.timestampMillis());
   }
 
-  private Dot rename(Dot dot) {
-    return dot.actor() == actor && dot.sequence() > lastCommonSequence
-        ? new Dot(newActor, dot.sequence())
-        : dot;
+  /**
+   * Returns the run to which the renaming moves the increment of {@code run} at {@code sequence}.
+   */
+  Dot renameRun(Dot run, long sequence) {
+    return run.actor() == actor && sequence > lastCommonSequence
+        ? new Dot(newActor, run.sequence())
+        : run;
+  }
+
+  Dot rename(Dot dot) {
+    return renameRun(dot, dot.sequence());
   }
 
   private static List<Entry> selectRun(List<Entry> entries, Entry member) {

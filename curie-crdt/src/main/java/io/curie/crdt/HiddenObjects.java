@@ -28,7 +28,14 @@ final class HiddenObjects {
 
   /** Returns the entries of the field at {@code path}, without those of hidden ancestors. */
   List<Entry> listVisibleEntries(byte[] path) {
-    return isInHiddenMap(path) ? List.of() : Field.removeHidden(reader.list(path), findDots(path));
+    return isInHiddenMap(path) ? List.of() : listEntriesOfFirstMaps(path);
+  }
+
+  /**
+   * Like {@link #listVisibleEntries}, also inside a map that a conflict lists after another type.
+   */
+  List<Entry> listEntriesOfFirstMaps(byte[] path) {
+    return Field.removeHidden(reader.list(path), findDots(path));
   }
 
   /** Returns whether an ancestor of {@code path} displays a later value instead of its map. */
@@ -102,10 +109,13 @@ final class HiddenObjects {
   }
 
   private List<Dot> listEqualObjects(byte[] path) {
-    var field = new Field(listVisibleEntries(path), path.length);
+    var field = new Field(listEntriesOfFirstMaps(path), path.length);
     return field.isSingleValued()
         ? List.of()
-        : field.groupValues().getFirst().stream()
+        : field.groupValues().stream()
+            .filter(group -> group.getFirst().isMap())
+            .limit(1)
+            .flatMap(List::stream)
             .skip(1)
             .map(object -> object.getStamp().dot())
             .toList();
@@ -113,12 +123,25 @@ final class HiddenObjects {
 
   private Set<Dot> addDots(Set<Dot> outerDots, byte[] markerKey) {
     List<Entry> markers = Field.removeHidden(reader.list(markerKey), outerDots);
-    if (markers.size() <= 1) {
+    if (markers.isEmpty()) {
+      return outerDots;
+    }
+    Entry latest = Collections.max(markers, Comparator.comparing(Entry::stamp));
+    byte[] path = latest.copyPrefix(latest.pathLength());
+    List<Entry> registers = reader.list(EntryKey.appendKind(path, EntryKey.REGISTER));
+    boolean isRetracted =
+        ConcurrentObjects.supersedes(registers, path.length, latest.stamp())
+            && ConcurrentObjects.of(
+                    new Field(Field.removeHidden(reader.list(path), outerDots), path.length))
+                .isRetracted();
+    if (markers.size() == 1 && !isRetracted) {
       return outerDots;
     }
     Set<Dot> dots = new HashSet<>();
     markers.forEach(marker -> dots.add(marker.getDot()));
-    dots.remove(Collections.max(markers, Comparator.comparing(Entry::stamp)).getDot());
+    if (!isRetracted) {
+      dots.remove(latest.getDot());
+    }
     return Sets.union(dots, outerDots);
   }
 }

@@ -7,6 +7,7 @@ import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.ImportPreview;
 import io.curie.protocol.ImportPreview.Outcome;
 import io.curie.protocol.Limits;
@@ -15,15 +16,14 @@ import io.curie.protocol.RecordImport;
 import io.curie.protocol.RecordImport.Mode;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
-import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
-import io.curie.protocol.Value;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,52 +182,43 @@ public final class ImportEvaluator {
     }
   }
 
-  /**
-   * A row has no event times, but they may have made its source display a later value before one of
-   * another type, such as null before an object. That value is written again, to precede them here.
-   */
+  /** See {@link TypeOrder}. */
   private void displayFirstValues() {
     if (mutation.rules().isBeforeVersion5() || !record.hasConflicts()) {
       return;
     }
-    var hiddenObjects = new HiddenObjects(record.openReader());
-    List<Field> values = new ArrayList<>();
+    Map<FieldPath, Integer> kinds = new TreeMap<>();
     row.content()
         .fields()
         .forEach(
             (path, rowValues) -> {
-              byte[] key = EntryKey.encodePath(path);
-              int kind = getKind(rowValues.getFirst());
-              if (rowValues.stream().anyMatch(value -> getKind(value) < kind)) {
-                var field = new Field(hiddenObjects.listVisibleEntries(key), key.length);
-                List<Entry> entries = field.selectKind(kind);
-                if (!entries.isEmpty() && field.getDisplayedKind() != kind) {
-                  values.add(new Field(entries, key.length).getDisplayedValue());
-                }
+              int kind = TypeOrder.getKind(rowValues.getFirst());
+              if (rowValues.stream().anyMatch(value -> TypeOrder.getKind(value) < kind)) {
+                kinds.put(path, kind);
               }
             });
+    for (List<FieldPath> paths : TypeOrder.groupByDepth(kinds.keySet())) {
+      displayKinds(Maps.toMap(paths, path -> requireNonNull(kinds.get(path))));
+    }
+  }
+
+  private void displayKinds(Map<FieldPath, Integer> kinds) {
+    var hiddenObjects = new HiddenObjects(record.openReader());
+    List<Field> values = new ArrayList<>();
+    kinds.forEach(
+        (path, kind) -> {
+          Field value = TypeOrder.findHiddenValue(hiddenObjects, EntryKey.encodePath(path), kind);
+          if (value != null) {
+            values.add(value);
+          }
+        });
     if (values.isEmpty()) {
       return;
     }
     DeltaBuilder delta = startDelta();
     delta.advancePastOtherTypes();
-    for (Field value : values) {
-      Entry first = value.entries().getFirst();
-      if (value.getKind() == EntryKey.COUNTER) {
-        delta.startRun(first.copyPrefix(first.pathLength()), BigInteger.ZERO);
-      } else {
-        delta.rewrite(first);
-      }
-    }
+    values.forEach(value -> TypeOrder.displayValue(delta, value));
     applyDelta(delta.build());
-  }
-
-  private static int getKind(TypedValue typed) {
-    return switch (typed.type()) {
-      case SET -> EntryKey.ELEMENT;
-      case COUNTER -> EntryKey.COUNTER;
-      case PLAIN -> typed.value() instanceof Value.ObjectValue ? EntryKey.CHILD : EntryKey.REGISTER;
-    };
   }
 
   private void replaceMark() {

@@ -42,6 +42,9 @@ final class JobHistory {
     boolean wasMarked;
     boolean hasRemovedForeignValue;
 
+    /** Format version 4 records an edit that has survived a delete as a creation too. */
+    boolean hasSurvivedDelete;
+
     /** The id of the job's oldest write that a revert has read. */
     @Nullable String oldestWriteId;
 
@@ -61,7 +64,9 @@ final class JobHistory {
     /** Returns whether the write has added an existence entry of {@code kind}. */
     boolean hasAdded(Existence kind) {
       return existence == null
-          ? kind == Existence.CREATION && write.operation() == Operation.CREATE
+          ? kind == Existence.CREATION
+              && write.operation() == Operation.CREATE
+              && !hasSurvivedDelete
           : existence.listAdded().stream().anyMatch(entry -> Existence.of(entry) == kind);
     }
   }
@@ -126,6 +131,7 @@ final class JobHistory {
     }
     isDeletedWithoutEntry =
         !record.isPresent() && steps.stream().noneMatch(JobHistory::mayRemoveRecord);
+    findSurvivingEdits();
     addRecreations();
     addUnexplainedEntries();
     findLostEntries();
@@ -267,7 +273,7 @@ final class JobHistory {
     List<Entry> values = Entries.filter(kept, entry -> !entry.isFloor());
     List<Entry> own = Entries.filter(values, this::isJobEntry);
     boolean isWholeValue = own.stream().anyMatch(entry -> entry.pathLength() == path.length);
-    boolean isAssignment = own.stream().anyMatch(Counters::isAssignment);
+    boolean isAssignment = own.stream().anyMatch(Counters::isProperAssignment);
     boolean hasRival =
         values.stream()
             .filter(entry -> !isJobEntry(entry))
@@ -276,9 +282,23 @@ final class JobHistory {
                 entry ->
                     !isAssignment
                         || entry.getKind() != EntryKey.COUNTER
-                        || Counters.isAssignment(entry));
+                        || Counters.isProperAssignment(entry));
     if (!hasRival) {
       own.forEach(entry -> chosenNames.add(EntryName.of(entry)));
+    }
+  }
+
+  /** A real creation has its existence entry, unless a delete has removed that since. */
+  private void findSurvivingEdits() {
+    List<Step> deletes = steps.stream().filter(JobHistory::mayRemoveRecord).toList();
+    List<Entry> existence = record.openReader().list(EntryKey.EXISTENCE_KEY);
+    for (Step step : listSteps(Role.FOREIGN)) {
+      step.hasSurvivedDelete =
+          step.existence == null
+              && step.write.operation() == Operation.CREATE
+              && record.isPresent()
+              && existence.stream().noneMatch(entry -> step.equals(findAuthor(entry)))
+              && deletes.stream().noneMatch(delete -> delete.hasObserved(step));
     }
   }
 
@@ -328,7 +348,7 @@ final class JobHistory {
     if (--remainingEntryCount < 0) {
       throw new WriteEffect.TooManyEntriesException();
     }
-    var slot = new Slot(Slot.getKey(entry), entry.pathLength(), List.of(), List.of(entry));
+    Slot slot = Slot.of(entry);
     laterEdits.addChange(slot, entry.getDot(), slot.isIncrement());
     if (entry.pathLength() == 0 && Existence.of(entry) == Existence.CREATION) {
       laterEdits.addReplacement(EntryKey.ROOT_PATH, entry.getDot());
@@ -354,7 +374,8 @@ final class JobHistory {
                     .flatMap(change -> change.slot.listAdded().stream())
                     .filter(
                         entry ->
-                            entry.getKind() != EntryKey.COUNTER || Counters.isAssignment(entry))
+                            entry.getKind() != EntryKey.COUNTER
+                                || Counters.isProperAssignment(entry))
                     .toList()));
   }
 

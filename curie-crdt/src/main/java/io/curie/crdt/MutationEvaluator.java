@@ -7,6 +7,7 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -156,6 +157,19 @@ final class MutationEvaluator {
       delta.advanceTimestamp();
     }
 
+    if (mutation.edits().stream().anyMatch(FieldEdit.DisplayType.class::isInstance)) {
+      if (protection != Protection.RESTORE) {
+        throw CurieException.invalidRequest("only a restore may choose the displayed type");
+      }
+      mayCreate = false;
+      delta.advancePastOtherTypes();
+    } else if (!mutation.rules().isBeforeVersion5()
+        && record.hasConflicts()
+        && mutation.edits().stream().anyMatch(this::editsLaterKind)) {
+      // The edit may replace the only entry that makes the field display its value.
+      delta.orderTypesByTime();
+    }
+
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     UnreadRevert revert = UnreadRevert.find(record, context);
     for (FieldEdit edit : mutation.edits()) {
@@ -184,6 +198,7 @@ final class MutationEvaluator {
         case FieldEdit.FormInput input -> saveInput(assigner, input);
         case FieldEdit.Discard discard ->
             ConflictResolver.discardValues(discard, baseline, hiddenObjects, delta);
+        case FieldEdit.DisplayType display -> displayType(display);
         case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
         case FieldEdit.Increment increment -> {
           byte[] path = resolvePath(edit);
@@ -198,6 +213,15 @@ final class MutationEvaluator {
         }
       }
     }
+    if (!mutation.rules().isBeforeVersion5()
+        && delta.getAddedCount() == 0
+        && record.isDeletedConcurrently()
+        && record.getSuppressedEntries().isEmpty()
+        && record.getDataSizeBytes() > 0
+        && delta.getResultDataSize() == 0) {
+      // A marked record ends with its last field, which the entries of reverts must not outlast.
+      delta.clearNamed(EntryKey.EXISTENCE_KEY, Existence::isRevert);
+    }
     if (mayCreate && !record.isPresent()) {
       writeExistenceEntry(Existence.CREATION, Set.of());
     } else if (isLegacy) {
@@ -206,6 +230,39 @@ final class MutationEvaluator {
       updateExistenceEntry(mutation.keep(), sequences);
     }
     return delta.build();
+  }
+
+  private void displayType(FieldEdit.DisplayType edit) {
+    Field value =
+        TypeOrder.findHiddenValue(
+            hiddenObjects, EntryKey.encodePath(edit.path()), TypeOrder.getLeafKind(edit.type()));
+    if (value != null) {
+      TypeOrder.displayValue(delta, value);
+    }
+  }
+
+  /** Returns whether {@code edit} can leave a conflict of types that is displayed by time. */
+  private boolean editsLaterKind(FieldEdit edit) {
+    byte[] path = EntryKey.encodePath(edit.path());
+    return switch (edit) {
+      case FieldEdit.FormInput input -> hasLaterKind(path, input.value().value());
+      case FieldEdit.EditElements _, FieldEdit.Increment _, FieldEdit.IdempotentIncrement _ ->
+          hiddenObjects.findLaterKind(path).isPresent();
+      default -> false;
+    };
+  }
+
+  private boolean hasLaterKind(byte[] path, Value input) {
+    if (reader.findFirst(path) == null) {
+      return false;
+    }
+    return hiddenObjects.findLaterKind(path).isPresent()
+        || (input instanceof Value.ObjectValue object
+            && object.members().entrySet().stream()
+                .anyMatch(
+                    member ->
+                        hasLaterKind(
+                            EntryKey.appendName(path, member.getKey()), member.getValue())));
   }
 
   private boolean isDeletedSinceRead(Mutation.Edit mutation) {

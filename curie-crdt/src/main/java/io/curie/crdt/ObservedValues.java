@@ -370,14 +370,8 @@ final class ObservedValues {
       long pathHash = hashBytes(first.bytes(), first.offset(), field.pathLength());
       if (hasConflicts
           && (rules.isLegacy() ? field.groupValues(rules).size() > 1 : field.hasConflict())) {
-        addCounted(hashContent(pathHash, CONFLICT));
-        if (field.getKind() == EntryKey.MARKER) {
-          output.writeLong(hashObjects(field));
-        } else if (field.getKind() == EntryKey.COUNTER) {
-          for (Entry register : field.selectKind(EntryKey.REGISTER)) {
-            addCounted(hashContent(hashCanonicalRegister(register), CONFLICT));
-          }
-        }
+        addConflict(field);
+        field.listHiddenConflicts().forEach(this::addConflict);
       }
       if (value.getKind() == EntryKey.REGISTER) {
         addCounted(hashRegister(first));
@@ -391,6 +385,19 @@ final class ObservedValues {
         addCounted(hashContent(typeHash, memberCount));
       } else if (value.getKind() == EntryKey.ELEMENT) {
         addSet(typeHash, hashElements(value.entries()));
+      }
+    }
+
+    private void addConflict(Field field) {
+      Entry first = field.entries().getFirst();
+      addCounted(
+          hashContent(hashBytes(first.bytes(), first.offset(), field.pathLength()), CONFLICT));
+      if (field.getKind() == EntryKey.MARKER) {
+        output.writeLong(hashObjects(field));
+      } else if (field.getKind() == EntryKey.COUNTER) {
+        for (Entry register : field.selectKind(EntryKey.REGISTER)) {
+          addCounted(hashContent(hashCanonicalRegister(register), CONFLICT));
+        }
       }
     }
 

@@ -242,6 +242,10 @@ final class Renderer extends FieldVisitor {
       List<Field> values = field.listDistinctValues();
       if (values.size() > 1) {
         conflicts.add(new FieldConflict(field, values, conflictDepth > 0));
+        for (Field hidden : field.listHiddenConflicts()) {
+          conflicts.add(
+              new FieldConflict(hidden, hidden.listDistinctValues(), /* isNested= */ true));
+        }
         conflictDepth++;
       }
     }

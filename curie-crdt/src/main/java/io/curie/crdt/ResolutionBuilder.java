@@ -43,7 +43,11 @@ final class ResolutionBuilder {
    * @param unlistedDots the result of {@link HiddenObjects#findUnlistedDots}
    */
   Resolution build(List<Field> named, List<Field> kept, Set<Dot> unlistedDots) {
-    named.forEach(value -> value.entries().forEach(this::discardIfObserved));
+    boolean isRetracted = ConcurrentObjects.of(field).isRetracted();
+    // The map beside a retracted object has only shared entries, which a kept object may list.
+    named.stream()
+        .filter(value -> !isRetracted || value.getKind() != EntryKey.CHILD)
+        .forEach(value -> value.entries().forEach(this::discardIfObserved));
     discardSharedEntries(kept);
     discardEqualMembers(unlistedDots);
     discardSuppressedMembers();
@@ -137,7 +141,9 @@ final class ResolutionBuilder {
         continue;
       }
       if (maps.objects().isEmpty()
-          || value.getStamp().equals(maps.objects().getFirst().getStamp())) {
+          || (maps.isRetracted()
+              ? value.getKind() == EntryKey.CHILD
+              : value.getStamp().equals(maps.objects().getFirst().getStamp()))) {
         shared.clear();
       } else {
         maps.listUnmaskedEntries(value).forEach(shared::remove);

@@ -12,6 +12,7 @@ import io.curie.protocol.Requirement;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +118,7 @@ record RevertPlan(
           ErrorCode.PRECONDITION_FAILED, "the record changed while it was reverted");
     }
     if (deletesRecord) {
-      return List.of(record.evaluate(DELETE, null, firstDot, timestampMillis));
+      return listDeleteDeltas(record, firstDot, timestampMillis);
     }
     var stamp = new Stamp(firstDot, Math.clamp(timestampMillis, 0, Stamp.EVENT_TIME_BIT - 1));
     List<Entry> added = new ArrayList<>();
@@ -126,7 +127,8 @@ record RevertPlan(
     }
     counterEdits.forEach(edit -> added.add(createEntry(edit, stamp)));
     // With its former time, a restored value is not displayed in place of a concurrent edit.
-    Map<Stamp, List<Restoration>> timedRestorations = new TreeMap<>();
+    Map<Stamp, List<Restoration>> timedRestorations =
+        new TreeMap<>(Comparator.<Stamp>naturalOrder().thenComparingLong(Stamp::timestampMillis));
     // A plan of format version 4 adds no Existence.REVERT, and restores elements without a time.
     boolean keepsElementTimes =
         restorations.stream().anyMatch(each -> Arrays.equals(each.key(), EntryKey.EXISTENCE_KEY));
@@ -154,6 +156,18 @@ record RevertPlan(
           deltas.add(Delta.create(restored, VersionVector.EMPTY, List.of(), entries, List.of()));
         });
     return deltas;
+  }
+
+  /** A form in another site may survive the delete, so the cancellations follow it. */
+  private List<Delta> listDeleteDeltas(CrdtRecord record, Dot firstDot, long timestampMillis) {
+    Delta delete = record.evaluate(DELETE, null, firstDot, timestampMillis);
+    if (counterEdits.isEmpty()) {
+      return List.of(delete);
+    }
+    var stamp = new Stamp(new Dot(firstDot.actor(), firstDot.sequence() + 1), 0);
+    List<Entry> added =
+        counterEdits.stream().map(edit -> createEntry(edit, stamp)).sorted().toList();
+    return List.of(delete, Delta.create(stamp, VersionVector.EMPTY, List.of(), added, List.of()));
   }
 
   private static Entry addRevertDots(Entry entry, int index, int deltaCount) {
@@ -201,17 +215,22 @@ record RevertPlan(
       return Counters.createAssignment(path, new BigInteger(restoration.value()), List.of(), stamp);
     }
     Entry former = Entry.of(key, restoration.value(), stamp);
+    if (Counters.isContinuable(former)) {
+      return Entry.of(Counters.createTotalKey(path, stamp.dot()), restoration.value(), stamp);
+    }
     return Counters.isAssignment(former)
         ? Counters.replaceIncludedFloors(former, Counters.listIncludedFloors(former), stamp)
         : Subtraction.of(former).toEntry(path, stamp);
   }
 
   private static Entry createEntry(CounterEdit edit, Stamp stamp) {
-    return Entry.of(
-        edit.incrementId() == null
-            ? edit.key()
-            : Counters.createIdempotentKey(edit.key(), stamp.dot(), edit.incrementId()),
-        edit.value(),
-        stamp);
+    if (edit.incrementId() != null) {
+      byte[] key = Counters.createIdempotentKey(edit.key(), stamp.dot(), edit.incrementId());
+      return Entry.of(key, edit.value(), stamp);
+    }
+    Entry floor = Entry.of(edit.key(), edit.value(), stamp);
+    return Counters.isCancellation(floor)
+        ? Cancellation.of(floor).toEntry(floor.copyPrefix(floor.pathLength()), stamp)
+        : floor;
   }
 }

@@ -17,6 +17,7 @@ import io.curie.protocol.RevertResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,7 +31,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +61,15 @@ public final class RevertPlanner {
       return new Content(
           ByteBuffer.wrap(entry.bytes(), entry.offset(), entry.getLength()),
           entry.stamp().timestampMillis());
+    }
+  }
+
+  /** The {@code eventTimestamp} is 0 for the elements without an event time. */
+  private record ElementGroup(ByteBuffer path, long eventTimestamp) {
+    static ElementGroup of(Entry entry) {
+      return new ElementGroup(
+          ByteBuffer.wrap(entry.bytes(), entry.offset(), entry.pathLength()),
+          entry.stamp().hasEventTime() ? entry.stamp().timestampMillis() : 0);
     }
   }
 
@@ -172,15 +181,21 @@ public final class RevertPlanner {
   private @Nullable RevertPlan createPlan() {
     history.getChangesBySlot().forEach(this::planSlot);
     restoredValues.forEach(this::restoreValues);
-    shareElementTimes(/* hasEventTime= */ true);
-    shareElementTimes(/* hasEventTime= */ false);
+    shareElementStamps();
+    // A discarded blank would go on refusing older messages.
+    removals.addAll(
+        Entries.filter(
+            record.getSuppressedEntries().entries(),
+            entry -> TimedBlanks.isTimedBlank(entry) && history.isJobEntry(entry)));
     planExistence();
     if (removals.isEmpty() && additions.isEmpty() && !createsRecord) {
       return null;
     }
     if (!createsRecord && removesAllEntries()) {
       long guard = RevertPlan.computeGuard(record, List.of());
-      return new RevertPlan(List.of(), guard, true, false, List.of(), List.of(), List.of());
+      List<CounterEdit> cancellations =
+          additions.stream().filter(Counters::isCancellation).map(CounterEdit::of).toList();
+      return new RevertPlan(List.of(), guard, true, false, List.of(), List.of(), cancellations);
     }
     List<byte[]> keys = listGuardedKeys();
     if (createsRecord || additions.stream().anyMatch(entry -> !entry.isFloor())) {
@@ -255,13 +270,23 @@ public final class RevertPlanner {
     if (slot.getKind() != EntryKey.ELEMENT) {
       listCopiedNames(changes).forEach(former::remove);
       if (!former.isEmpty()) {
-        restoredValues
-            .computeIfAbsent(slot.getTopLevelPath(), _ -> new ArrayList<>())
-            .addAll(former.values());
+        List<Entry> ties = selectTies(Slot.subtract(current, own), former.values());
+        removals.addAll(ties);
+        List<Entry> values =
+            restoredValues.computeIfAbsent(slot.getTopLevelPath(), _ -> new ArrayList<>());
+        values.addAll(former.values());
+        values.addAll(ties);
       }
     } else if (!former.isEmpty() && own.size() == current.size()) {
-      // All adds of an element become one.
-      additions.add(Collections.max(former.values()));
+      // All adds of an element become one, with their latest event time if they have any.
+      Entry element = Collections.max(former.values());
+      additions.add(
+          former.values().stream()
+              .map(Entry::stamp)
+              .filter(Stamp::hasEventTime)
+              .max(Comparator.naturalOrder())
+              .map(element::withStamp)
+              .orElse(element));
     }
   }
 
@@ -287,6 +312,21 @@ public final class RevertPlanner {
     return names;
   }
 
+  /**
+   * The dot decides between values with one time, and a restored value gets a new dot. So the
+   * values among {@code remaining} that tie with one of {@code restored} must get new dots too.
+   */
+  static List<Entry> selectTies(List<Entry> remaining, Collection<Entry> restored) {
+    return Entries.filter(
+        remaining,
+        entry ->
+            restored.stream()
+                .anyMatch(
+                    other ->
+                        other.stamp().getTimeMillis() == entry.stamp().getTimeMillis()
+                            && (entry.getKind() == EntryKey.MARKER || !other.hasSameValue(entry))));
+  }
+
   /** Restores the registers and markers {@code former} of the top-level field at {@code path}. */
   private void restoreValues(byte[] path, List<Entry> former) {
     NavigableMap<Stamp, List<Entry>> writes = new TreeMap<>();
@@ -309,12 +349,20 @@ public final class RevertPlanner {
    * the rest of each restored object gets the new dot too.
    */
   private void completeObjects(byte[] path, Map<Stamp, List<Entry>> writes) {
+    Set<EntryName> restored =
+        writes.values().stream()
+            .flatMap(List::stream)
+            .map(EntryName::of)
+            .collect(Collectors.toSet());
     List<Entry> remaining = new ArrayList<>();
     var _ =
         reader.scan(
             path,
             entry -> {
-              if (entry.startsWith(path) && Field.canHide(entry) && !history.isJobEntry(entry)) {
+              if (entry.startsWith(path)
+                  && Field.canHide(entry)
+                  && !history.isJobEntry(entry)
+                  && !restored.contains(EntryName.of(entry))) {
                 remaining.add(entry);
               }
               return entry.startsWith(path);
@@ -337,27 +385,20 @@ public final class RevertPlanner {
   }
 
   /**
-   * Each stamp needs a delta, so the elements of a set all get its latest event time, or its latest
-   * wall time if they had no event time.
+   * Each stamp needs a delta, so the elements of a set that have one event time share a stamp.
+   * Those without an event time all get their latest wall time.
    */
-  private void shareElementTimes(boolean hasEventTime) {
-    Predicate<Entry> isSelected =
-        entry ->
-            entry.getKind() == EntryKey.ELEMENT && entry.stamp().hasEventTime() == hasEventTime;
-    Map<ByteBuffer, Stamp> stampsByPath = new HashMap<>();
-    for (Entry entry : Entries.filter(additions, isSelected)) {
-      stampsByPath.merge(
-          wrapPath(entry), entry.stamp(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+  private void shareElementStamps() {
+    Map<ElementGroup, Stamp> stamps = new HashMap<>();
+    for (Entry entry : Entries.filter(additions, each -> each.getKind() == EntryKey.ELEMENT)) {
+      stamps.merge(
+          ElementGroup.of(entry), entry.stamp(), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
     additions.replaceAll(
         entry ->
-            isSelected.test(entry)
-                ? entry.withStamp(stampsByPath.getOrDefault(wrapPath(entry), entry.stamp()))
+            entry.getKind() == EntryKey.ELEMENT
+                ? entry.withStamp(stamps.getOrDefault(ElementGroup.of(entry), entry.stamp()))
                 : entry);
-  }
-
-  private static ByteBuffer wrapPath(Entry entry) {
-    return ByteBuffer.wrap(entry.bytes(), entry.offset(), entry.pathLength());
   }
 
   private void planExistence() {
@@ -388,7 +429,7 @@ public final class RevertPlanner {
     keys.add(EntryKey.EXISTENCE_KEY);
     removals.forEach(entry -> keys.add(Slot.getKey(entry)));
     for (Entry entry : additions) {
-      var slot = new Slot(Slot.getKey(entry), entry.pathLength(), List.of(), List.of());
+      Slot slot = Slot.of(entry);
       // An absent slot does not show whether it was written and removed again since the plan.
       if (reader.findFirst(slot.key()) == null) {
         return List.of();

@@ -26,12 +26,9 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
     }
   }
 
-  /** A history and a revert treat a difference as an increment. */
-  Slot {
-    if (key[pathLength] == EntryKey.COUNTER) {
-      before = Counters.removeRedundantBases(before);
-      after = Counters.removeRedundantBases(after);
-    }
+  /** Returns the slot of {@code entry}, as a write that adds only that entry leaves it. */
+  static Slot of(Entry entry) {
+    return new Slot(getKey(entry), entry.pathLength(), List.of(), List.of(entry));
   }
 
   /** Groups two sorted lists of entries. The result is sorted too. */
@@ -115,7 +112,12 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
   }
 
   boolean isChanged() {
-    return !Entries.isPairwise(before, after, Entry::hasSameId);
+    return !Entries.isPairwise(before, after, Slot::isUnchanged);
+  }
+
+  /** A {@link Cancellation} changes the number of a base without giving it another id. */
+  static boolean isUnchanged(Entry former, Entry present) {
+    return former.hasSameId(present) && (!Counters.isBase(former) || former.hasSameValue(present));
   }
 
   List<Entry> listAdded() {
@@ -126,11 +128,14 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
     return subtract(before, after);
   }
 
-  /** Returns whether the write has only incremented a counter. */
+  /** Returns whether the write has only incremented a counter, as a form's difference does too. */
   boolean isIncrement() {
-    return getKind() == EntryKey.COUNTER
-        && Entries.subtractKeys(before, after).isEmpty()
-        && !listAdded().isEmpty()
-        && listAdded().stream().allMatch(entry -> entry.isTotal() && !Counters.isAssignment(entry));
+    if (getKind() != EntryKey.COUNTER) {
+      return false;
+    }
+    List<Entry> added = Counters.removeBases(listAdded());
+    return Entries.subtractKeys(Counters.removeBases(before), after).isEmpty()
+        && !added.isEmpty()
+        && added.stream().allMatch(entry -> entry.isTotal() && !Counters.isAssignment(entry));
   }
 }

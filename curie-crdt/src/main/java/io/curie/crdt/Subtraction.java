@@ -15,22 +15,24 @@ import org.jspecify.annotations.Nullable;
  * The counter entry with which a revert cancels a job's increments in a run that also has other
  * writers' increments. A part counts only while its increments do, so it does not lower a counter
  * that another site has assigned or removed concurrently. Of the entries with one id, the one that
- * reaches furthest into the run counts.
+ * reaches furthest into the run counts. A {@link Cancellation} splits a part that a reset divides.
  *
  * <pre>
- * run   = dot SUBTRACTION long(id) dot(cancelled run) list(varint(sequence) bytes(amount))
- * value = sum of the amounts
+ * run     = dot SUBTRACTION long(id) dot(cancelled run)
+ * details = varint(first sequence) list(varint(sequence) bytes(amount))
+ * amount  = sum of those amounts
  * </pre>
  *
  * @param run the first dot of the cancelled run, as its site wrote it
+ * @param firstSequence that of the first cancelled increment
  * @param parts not empty, in the order of their sequences
  */
-record Subtraction(long id, Dot run, List<Part> parts) {
+record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
   /** Cancels increments up to {@code sequence}, by adding {@code amount}. */
   record Part(long sequence, BigInteger amount) {}
 
   private static final Comparator<Entry> BY_VERSION =
-      Comparator.<Entry>comparingLong(entry -> of(entry).parts.getLast().sequence)
+      Comparator.<Entry>comparingLong(entry -> of(entry).getLastSequence())
           .thenComparing(Entry::getDot);
 
   static long computeId(String job, Dot run) {
@@ -45,28 +47,88 @@ record Subtraction(long id, Dot run, List<Part> parts) {
 
   /** Decodes an entry that {@link Counters#isSubtraction}. */
   static Subtraction of(Entry entry) {
-    ByteReader reader = entry.readKeySuffix();
-    var _ = DotCodec.decode(reader);
+    ByteReader reader = readKeyAfterDot(entry);
     reader.skip(1);
+    ByteReader details = Counters.readDetails(entry);
     return new Subtraction(
         reader.readLong(),
         DotCodec.decode(reader),
-        reader.readList(part -> new Part(part.readVarLong(), new BigInteger(part.readBytes()))));
+        details.readVarLong(),
+        details.readList(part -> new Part(part.readVarLong(), Counters.decodeAmount(part))));
   }
 
   Entry toEntry(byte[] path, Stamp stamp) {
-    BigInteger sum = parts.stream().map(Part::amount).reduce(BigInteger.ZERO, BigInteger::add);
-    return Entry.of(createKey(path, stamp.dot()), sum.toByteArray(), stamp);
-  }
-
-  byte[] createKey(byte[] path, Dot dot) {
-    var key = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
-    DotCodec.encode(dot, key);
+    ByteWriter key = startKey(path, stamp.dot());
     DotCodec.encode(run, key.writeByte(Counters.SUBTRACTION).writeLong(id));
-    key.writeList(
+    var details = new ByteWriter().writeVarLong(firstSequence);
+    details.writeList(
         parts,
         (part, output) -> output.writeVarLong(part.sequence).writeBytes(part.amount.toByteArray()));
-    return key.writeByte(EntryKey.TOTAL).toByteArray();
+    BigInteger sum = parts.stream().map(Part::amount).reduce(BigInteger.ZERO, BigInteger::add);
+    return Entry.of(
+        key.writeByte(EntryKey.TOTAL).toByteArray(),
+        Counters.appendDetails(new ByteWriter(), details.toByteArray(), sum),
+        stamp);
+  }
+
+  long getLastSequence() {
+    return parts.getLast().sequence;
+  }
+
+  /** Returns the key that the total or floor {@code entry} has under another {@code dot}. */
+  static byte[] replaceDotInKey(Entry entry, Dot dot) {
+    ByteReader rest = readKeyAfterDot(entry);
+    return startKey(entry.copyPrefix(entry.pathLength()), dot)
+        .writeRaw(rest.readRaw(rest.remaining()))
+        .toByteArray();
+  }
+
+  private static ByteWriter startKey(byte[] path, Dot dot) {
+    var key = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
+    DotCodec.encode(dot, key);
+    return key;
+  }
+
+  private static ByteReader readKeyAfterDot(Entry entry) {
+    ByteReader reader = entry.readKeySuffix();
+    var _ = DotCodec.decode(reader);
+    return reader;
+  }
+
+  /**
+   * Returns whether a subtraction among a counter's {@code entries} cancels increments that follow
+   * {@code total} in its run.
+   */
+  static boolean followsTotal(List<Entry> entries, Entry total) {
+    return Entries.filter(entries, entry -> entry.isTotal() && Counters.isSubtraction(entry))
+        .stream()
+        .map(Subtraction::of)
+        .anyMatch(
+            each ->
+                each.appliesTo(Counters.getRun(total))
+                    && each.getLastSequence() > Counters.getLastSequence(total));
+  }
+
+  /**
+   * Returns {@code entries} without the totals whose last increment is cancelled. Such a total has
+   * the job's time, and its subtraction has the time that the run had before.
+   */
+  static List<Entry> omitCancelledTotals(List<Entry> entries) {
+    List<Dot> cancelled =
+        entries.stream()
+            .filter(entry -> entry.isTotal() && Counters.isSubtraction(entry))
+            .map(Subtraction::of)
+            .map(each -> new Dot(each.run.actor(), each.getLastSequence()))
+            .toList();
+    return cancelled.isEmpty()
+        ? entries
+        : Entries.filter(
+            entries,
+            entry ->
+                !entry.isTotal()
+                    || !Counters.isContinuable(entry)
+                    || cancelled.stream()
+                        .noneMatch(dot -> BaseTerms.isSameDot(dot, entry.getDot())));
   }
 
   /** Returns the subtractions among a counter's {@code entries} that count. */
@@ -108,7 +170,7 @@ record Subtraction(long id, Dot run, List<Part> parts) {
    * Returns whether {@code other} is the cancelled run, or a part that a {@link Fork} split off.
    */
   boolean appliesTo(Dot other) {
-    return run.sequence() == other.sequence() && Actor.isSameWriter(run.actor(), other.actor());
+    return BaseTerms.isSameDot(run, other);
   }
 
   private static @Nullable Entry findTotal(List<Entry> members, Part part) {

@@ -38,7 +38,8 @@ record UnreadRevert(EntryReader reader, VersionVector readDots, RevertDots rever
     byte[] path = EntryKey.encodePath(edit.path());
     boolean isDefeated =
         switch (edit) {
-          case FieldEdit.Increment _, FieldEdit.IdempotentIncrement _ -> false;
+          case FieldEdit.Increment _, FieldEdit.IdempotentIncrement _, FieldEdit.DisplayType _ ->
+              false;
           case FieldEdit.Unset _, FieldEdit.Discard _ -> hasUnreadEntry(path, _ -> true);
           case FieldEdit.SetValue set -> hasUnreplacedEntry(path, set.value());
           case FieldEdit.Put put ->

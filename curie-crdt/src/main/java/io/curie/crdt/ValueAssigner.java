@@ -77,6 +77,8 @@ final class ValueAssigner {
       object
           .members()
           .forEach((name, member) -> addField(appendName(path, name), TypedValue.plain(member)));
+    } else if (isTimedEmptyArray(value)) {
+      delta.add(delta.createRegister(path, value));
     } else if (setPaths.contains(path) && canHold(EntryKey.ELEMENT, value)) {
       createAssignedElements(path, value).forEach(delta::add);
     } else {
@@ -163,6 +165,9 @@ final class ValueAssigner {
       } else {
         removeDisplayed(path);
       }
+      return;
+    } else if (isTimedEmptyArray(value) && kinds.getFirst() == EntryKey.ELEMENT) {
+      replaceValue(path, input, Rewrite.ALL);
       return;
     } else if (!delta.getRules().isBeforeVersion5() && fillsHidingNull(path, value, kinds)) {
       replaceValue(path, input, Rewrite.ALL);
@@ -426,7 +431,9 @@ final class ValueAssigner {
     baseline.checkCounterRemains(path);
     delta.incrementCounter(path, value.subtract(observedValue));
     if (!isVersion4) {
-      delta.replaceBase(path, baseline.listCounterEntries(path), observedValue);
+      // The terms name nothing that a revert in this site has removed since the read.
+      BaseTerms terms = BaseTerms.collect(baseline.listRemainingCounterEntries(path));
+      delta.replaceBase(path, baseline.listCounterEntries(path), observedValue, terms);
     }
   }
 
@@ -545,6 +552,16 @@ final class ValueAssigner {
    * absent joins a set that was created since, and otherwise gets the value's own type.
    */
   private int chooseKind(byte[] path, TypedValue typed, List<Integer> kinds) {
+    int kind = findFittingKind(path, typed, kinds);
+    return kind == EntryKey.ELEMENT && isTimedEmptyArray(typed.value()) ? EntryKey.REGISTER : kind;
+  }
+
+  /** An empty set has no entry that could hold the event time, so it is written as a register. */
+  private boolean isTimedEmptyArray(Value value) {
+    return delta.isTimed() && value instanceof Value.ArrayValue array && array.elements().isEmpty();
+  }
+
+  private int findFittingKind(byte[] path, TypedValue typed, List<Integer> kinds) {
     Value value = typed.value();
     if (value instanceof Value.NullValue && delta.isTimed()) {
       // A retraction must leave its event time, whatever the type of the field.

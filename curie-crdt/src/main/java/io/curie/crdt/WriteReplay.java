@@ -58,11 +58,43 @@ public final class WriteReplay {
           .reversed()
           .forEach(value -> replay.addEntries(value.entries()));
     }
+    Map<FieldPath, FieldEdit> displays = new TreeMap<>();
+    if (record.hasConflicts()) {
+      replay.addDisplayedTypes(
+          new Field(record.openReader().list(new byte[] {EntryKey.CHILD}), 0), displays);
+    }
+    for (List<FieldPath> paths : TypeOrder.groupByDepth(displays.keySet())) {
+      replay.steps.add(paths.stream().map(displays::get).toList());
+    }
     if (!render(record).deletedConcurrently()) {
       // Concurrent values alone create a record that is marked as deleted concurrently.
       replay.steps.addFirst(List.of());
     }
     return replay.steps;
+  }
+
+  /** Adds an edit for each descendant of {@code map} that displays a type for its later time. */
+  private void addDisplayedTypes(Field map, Map<FieldPath, FieldEdit> edits) {
+    for (Field field : map.listChildren()) {
+      if (field.isMap()) {
+        var maps = ConcurrentObjects.of(field);
+        if (maps.isRetracted()) {
+          // A later empty object hides the retracted ones, and displays the shared members.
+          addPut(field.getPath(), TypedValue.plain(new Value.ObjectValue(Map.of())));
+        }
+        addDisplayedTypes(maps.getDisplayedValue(), edits);
+      }
+      Field value = field.getDisplayedValue();
+      if (!value.isMap() && value.getKind() != field.getKind()) {
+        TypedValue.Type type =
+            switch (value.getKind()) {
+              case EntryKey.ELEMENT -> TypedValue.Type.SET;
+              case EntryKey.COUNTER -> TypedValue.Type.COUNTER;
+              default -> TypedValue.Type.PLAIN;
+            };
+        edits.put(field.getPath(), new FieldEdit.DisplayType(field.getPath(), type));
+      }
+    }
   }
 
   private static RecordBody render(CrdtRecord record) {
@@ -94,8 +126,12 @@ public final class WriteReplay {
     }
   }
 
-  /** Adds the edit to the first step that follows all edits of overlapping paths. */
   private void addPut(FieldPath path, TypedValue.Type type, Value.ObjectValue values) {
+    addPut(path, new TypedValue(type, Objects.requireNonNull(values.get(path))));
+  }
+
+  /** Adds the edit to the first step that follows all edits of overlapping paths. */
+  private void addPut(FieldPath path, TypedValue value) {
     int index = 0;
     for (var descendant : stepCounts.tailMap(path).entrySet()) {
       if (!descendant.getKey().startsWith(path)) {
@@ -111,7 +147,6 @@ public final class WriteReplay {
     if (index == steps.size()) {
       steps.add(new ArrayList<>());
     }
-    var value = new TypedValue(type, Objects.requireNonNull(values.get(path)));
     steps.get(index).add(new FieldEdit.Put(path, value, /* isConcurrent= */ true));
     stepCounts.put(path, index + 1);
   }

@@ -36,9 +36,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
 final class EventTimeTest {
-  private static final FieldPath LAB = FieldPath.of("lab");
-  private static final FieldPath RESULT = FieldPath.parse("lab.result");
-  private static final Map<String, String> REPORT = Map.of("result", "positive", "code", "pcr");
+  static final FieldPath LAB = FieldPath.of("lab");
+  static final FieldPath RESULT = FieldPath.parse("lab.result");
+  static final Map<String, String> REPORT = Map.of("result", "positive", "code", "pcr");
   private static final int MESSAGE_COUNT = 5;
 
   /** The types of the values that a source writes to one field. */
@@ -108,6 +108,7 @@ final class EventTimeTest {
       }
     }
     assertThat(copyByImport(sites[0]).readFields()).isEqualTo(sites[0].readFields());
+    assertThat(copyByReplay(sites[0]).readFields()).isEqualTo(sites[0].readFields());
   }
 
   private static Message createMessage(Source source, String path, int day, Random random) {
@@ -160,7 +161,7 @@ final class EventTimeTest {
   }
 
   /** Checks the index terms and the projection of the field and of its member against a read. */
-  private static void assertReadsAgree(Replica site, FieldPath field) {
+  static void assertReadsAgree(Replica site, FieldPath field) {
     if (!site.record.isPresent()) {
       return;
     }
@@ -280,11 +281,135 @@ final class EventTimeTest {
   }
 
   @Test
-  @ExpectedToFail("A revert restores a counter with the stamp of its assignment")
   void revertKeepsTheEventTimeOfAnAssignedCountersIncrement() {
     assertRevertKeepsDisplay(
         builder().formInput(LAB, new TypedValue(TypedValue.Type.COUNTER, Value.of(3))),
         builder().increment("lab", 1).eventTime(getTime(1)));
+  }
+
+  @Test
+  void revertKeepsTheOrderOfValuesWithOneEventTime() {
+    Seeds.runEach(
+        1500,
+        seed -> {
+          var random = new Random(seed * 0x9E3779B97F4A7C15L);
+          var sites = List.of(new HistoryReplica(0), new HistoryReplica(1), new HistoryReplica(2));
+          for (HistoryReplica site : sites) {
+            int number = site.replica.actor;
+            Update.Builder update =
+                switch (random.nextInt(7)) {
+                  case 0 -> builder().set("lab", Map.of("result", number, "code", "pcr"));
+                  case 1 -> createEdit(Source.OBJECT, number);
+                  case 2 -> createEdit(Source.SET, number);
+                  case 3 -> createEdit(Source.COUNTER, number);
+                  case 4 ->
+                      builder()
+                          .formInput(
+                              LAB, new TypedValue(TypedValue.Type.COUNTER, Value.of(number)));
+                  default -> builder().set("lab", "v" + number);
+                };
+            site.write(null, Mutation.of(update.eventTime(getTime(1)).build(), Protection.TYPES));
+          }
+          HistoryReplica writer = sites.get(random.nextInt(3));
+          writer.converge(sites.get(random.nextInt(3)));
+          ReadContext read = writer.replica.getContext();
+          sites.forEach(writer::converge);
+          Value expected = writer.getFields();
+          writer.write("job", Mutation.of(builder().unset("lab").build()), read);
+          HistoryReplica reverter = sites.get(random.nextInt(3));
+          reverter.converge(writer);
+
+          reverter.revert("job");
+
+          assertThat(reverter.getFields()).isEqualTo(expected);
+          assertThat(reverter.planRevert("job").mutation()).isNull();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PLAIN", "SET", "COUNTER"})
+  void editOfTheLaterValueDoesNotDisplayAnOlderObject(Source source) {
+    siteA.clockMillis = getTime(1).toEpochMilli();
+    siteA.save(builder().set("lab", REPORT), null);
+    send(siteB, 2, source == Source.PLAIN ? builder().set("lab", "x") : createEdit(source, 1));
+    Replica.converge(siteA, siteB);
+
+    for (Replica site : List.of(copyByImport(siteB), siteB)) {
+      Object input = source == Source.PLAIN ? "y" : source == Source.SET ? List.of("y") : 5;
+      site.save(builder().form(Map.of("lab", input)), site.getContext());
+      assertThat(site.read().fields().get(LAB)).isEqualTo(Value.from(input));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PLAIN", "OBJECT", "SET", "COUNTER"})
+  void revertedJobDoesNotChangeWhichMessagesAreAccepted(Source source) {
+    Seeds.runEach(
+        1000,
+        seed -> {
+          var random = new Random(seed * 0x9E3779B97F4A7C15L);
+          var site = new HistoryReplica(0);
+          site.update(null, builder().keep(true));
+          for (int count = random.nextInt(4); count > 0; count--) {
+            tryUpdate(site, null, createMessage(source, "lab", 1 + random.nextInt(9), random));
+          }
+          Replica expected = site.replica.copy();
+          for (int count = 1 + random.nextInt(3); count > 0; count--) {
+            tryUpdate(site, "job", createMessage(source, "lab", 1 + random.nextInt(9), random));
+          }
+          if (site.hasWriteOf("job")) {
+            site.revert("job");
+          }
+
+          for (int count = 0; count < 10; count++) {
+            Message next = createMessage(source, "lab", 1 + random.nextInt(9), random);
+            ErrorCode error = send(site.replica.copy(), next.day, next.update.get());
+            // See revertRestoresTheTimeOfADiscardedBlank.
+            if (error != null || expected.record.getSuppressedEntries().isEmpty()) {
+              assertThat(error).isEqualTo(send(expected.copy(), next.day, next.update.get()));
+            }
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail("The history does not list the discarded values that a write removes")
+  void revertRestoresTheTimeOfADiscardedBlank() {
+    var site = new HistoryReplica(0);
+    tryUpdate(site, null, new Message(5, () -> builder().set("lab", null), null));
+    tryUpdate(site, null, new Message(7, () -> builder().add("lab", "pcr"), null));
+    tryUpdate(site, "job", new Message(9, () -> builder().unset("lab"), null));
+
+    site.revert("job");
+
+    assertThat(send(site.replica, 3, builder().add("lab", "culture")))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  private static void tryUpdate(HistoryReplica site, @Nullable String job, Message message) {
+    if (send(site.replica.copy(), message.day, message.update.get()) == null) {
+      Update update = message.update.get().eventTime(getTime(message.day)).build();
+      site.write(job, Mutation.of(update, Protection.TYPES));
+    }
+  }
+
+  @Test
+  void messageThatEmptiesASetLeavesItsTime() {
+    for (boolean hasContext : List.of(false, true)) {
+      for (Update.Builder update :
+          List.of(builder().set("lab", List.of()), builder().form(Map.of("lab", Set.of())))) {
+        var site = new Replica(0);
+        send(site, 1, builder().add("lab", "fever"));
+        site.write(
+            Mutation.of(update.eventTime(getTime(10)).build(), Protection.TYPES),
+            hasContext ? site.getContext() : null);
+
+        assertThat(send(site, 5, builder().add("lab", "rash")))
+            .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+        assertThat(send(site, 11, builder().add("lab", "cough"))).isNull();
+        assertThat(site.read().fields().get(LAB)).isEqualTo(Value.from(List.of("cough")));
+      }
+    }
   }
 
   /** A later null without an event time hides the {@code updates}, and a job removes them all. */
@@ -307,7 +432,7 @@ final class EventTimeTest {
     assertThat(east.read().fields().get(LAB)).isEqualTo(Value.NULL);
   }
 
-  private static Update.Builder createEdit(Source source, int number) {
+  static Update.Builder createEdit(Source source, int number) {
     return switch (source) {
       case SET -> builder().add("lab", "v" + number);
       case COUNTER -> builder().increment("lab", number);
@@ -417,7 +542,6 @@ final class EventTimeTest {
   }
 
   @Test
-  @ExpectedToFail("A map is displayed as a whole, with the time of its latest member")
   void concurrentLaterMemberDoesNotDisplayARetractedReport() {
     send(siteA, 3, builder().set("lab", REPORT));
     send(siteB, 7, builder().set("lab", null));
@@ -428,16 +552,18 @@ final class EventTimeTest {
   }
 
   @Test
-  @ExpectedToFail("The updates of a replay cannot order types by time")
   void replayOfALargeRecordDisplaysItsRetraction() {
     createRetractedConflict();
-    var copy = new Replica(2);
 
-    for (var edits : WriteReplay.listSteps(siteA.record)) {
+    assertThat(copyByReplay(siteA).readFields()).isEqualTo(siteA.readFields());
+  }
+
+  static Replica copyByReplay(Replica source) {
+    var copy = new Replica(2);
+    for (var edits : WriteReplay.listSteps(source.record)) {
       copy.write(new Mutation.Edit(edits, false, Requirement.NONE, Protection.RESTORE), null);
     }
-
-    assertThat(copy.readFields()).isEqualTo(siteA.readFields());
+    return copy;
   }
 
   private void createRetractedConflict() {
@@ -446,7 +572,7 @@ final class EventTimeTest {
     Replica.converge(siteA, siteB);
   }
 
-  private static Replica copyByImport(Replica source) {
+  static Replica copyByImport(Replica source) {
     var copy = new Replica(3);
     var row =
         new RecordImport(
@@ -459,12 +585,12 @@ final class EventTimeTest {
     return copy;
   }
 
-  private static @Nullable ErrorCode send(Replica site, int day, Update.Builder update) {
+  static @Nullable ErrorCode send(Replica site, int day, Update.Builder update) {
     return send(site, day, update, Protection.TYPES);
   }
 
   /** Returns null if the site accepts the message. */
-  private static @Nullable ErrorCode send(
+  static @Nullable ErrorCode send(
       Replica site, int day, Update.Builder update, Protection protection) {
     try {
       site.write(Mutation.of(update.eventTime(getTime(day)).build(), protection), null);
@@ -474,7 +600,7 @@ final class EventTimeTest {
     }
   }
 
-  private static Instant getTime(int day) {
+  static Instant getTime(int day) {
     return Instant.parse("2026-01-01T00:00:00Z").plusSeconds(day * 86_400L);
   }
 }

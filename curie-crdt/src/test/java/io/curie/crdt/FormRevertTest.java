@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revert treats a form's difference as an increment. */
 final class FormRevertTest {
@@ -72,8 +71,29 @@ final class FormRevertTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void concurrentFormKeepsNoWriteOfTheJob(JobWrite write) {
+    HistoryReplica site = revertConcurrentlyWithAForm(write);
+
+    assertThat(site.read().fields().get(COUNT)).isEqualTo(Value.of(write.formerValue + 1));
+    assertThat(site.planRevert(JOB).mutation()).isNull();
+  }
+
   @Test
-  @ExpectedToFail("The base of a form's difference cannot tell a revert from a removal")
+  void formThatSurvivesTheRevertsDeleteKeepsNoIncrementOfTheJob() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    save(east, JOB, builder().increment("count", 100));
+    east.converge(west);
+    assertThat(east.revert(JOB).isDeleted()).isTrue();
+    save(west, null, builder().form(Map.of("count", 101)));
+    east.converge(west);
+
+    assertThat(east.read().fields().get(COUNT)).isEqualTo(Value.of(1));
+  }
+
+  @Test
   void concurrentFormKeepsNoRevertedIncrement() {
     HistoryReplica site = revertConcurrentlyWithAForm(JobWrite.CONTINUED_RUN);
 

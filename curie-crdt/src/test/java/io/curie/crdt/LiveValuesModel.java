@@ -82,6 +82,7 @@ final class LiveValuesModel {
                 collectTokens(replica.sequences, Operation::discarded)))
         .as("hidden tokens")
         .isEmpty();
+    checkConfirmedTokens(replica, visible);
     List<Operation> known =
         operations.stream().filter(each -> each.isKnownTo(replica.sequences)).toList();
     for (Operation discard : known) {
@@ -99,6 +100,38 @@ final class LiveValuesModel {
       body.conflicts().values().forEach(candidates -> candidates.forEach(this::checkSite));
       checkMark(body, replica.sequences);
     }
+  }
+
+  /** The number that a form has changed stays with its increment, unless a discard names it. */
+  private void checkConfirmedTokens(Replica replica, Set<String> visible) {
+    Set<String> required =
+        collectTokens(
+            replica.sequences,
+            form ->
+                visible.containsAll(form.written) && !isReplaced(form, replica.sequences)
+                    ? form.confirmed
+                    : Set.of());
+    assertThat(
+            Sets.difference(
+                Sets.difference(required, visible),
+                collectTokens(replica.sequences, Operation::discarded)))
+        .as("confirmed tokens that are hidden")
+        .isEmpty();
+  }
+
+  /**
+   * Returns whether a form among {@code sequences} has read {@code form}, and changed its counter.
+   */
+  private boolean isReplaced(Operation form, VersionVector sequences) {
+    return !form.confirmed.isEmpty()
+        && operations.stream()
+            .anyMatch(
+                later ->
+                    later.isKnownTo(sequences)
+                        && !later.confirmed.isEmpty()
+                        && later.path.equals(form.path)
+                        && form.isKnownTo(later.readSequences)
+                        && listTokens(readBody(later.before), List.of()).containsAll(form.written));
   }
 
   /**
@@ -224,7 +257,9 @@ final class LiveValuesModel {
     return collectTokens(
         sequences,
         form ->
-            form.isKnownTo(readSequences) || !Collections.disjoint(form.written, removed)
+            form.isKnownTo(readSequences)
+                    || !Collections.disjoint(form.written, removed)
+                    || isReplaced(form, sequences)
                 ? Set.of()
                 : form.confirmed);
   }

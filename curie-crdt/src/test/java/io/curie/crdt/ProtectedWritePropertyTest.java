@@ -14,6 +14,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -86,20 +87,54 @@ final class ProtectedWritePropertyTest {
           }
           // An explicit edit fails if its field or an ancestor has another type by now.
           if (tryWrite(() -> expected.save(edits, read.getContext()))) {
+            List<Entry> entries =
+                Entries.merge(
+                    expected.record.listStoredEntries(), listHiddenMaps(edits, read, replica));
             assertThat(computeDigest(actual.record.listStoredEntries()))
-                .isEqualTo(
-                    computeDigest(
-                        Entries.merge(
-                            expected.record.listStoredEntries(),
-                            listHiddenMaps(edits, read, replica))));
+                .isEqualTo(computeDigest(replaceBases(entries, edits, read, replica, expected)));
           }
         });
   }
 
-  /** Omits the bases of a form's differences, which {@link CounterPropertyTest} covers. */
   private static long computeDigest(List<Entry> entries) {
-    return Entries.computeDigest(
-        Entries.removeOrphanFloors(Entries.filter(entries, entry -> !Counters.isBase(entry))));
+    return Entries.computeDigest(Entries.removeOrphanFloors(entries));
+  }
+
+  /**
+   * Unlike an increment, a form also replaces the bases that it has read by one of the number that
+   * it has read. The site was {@code former} before the {@code edits}, and {@code edited} after
+   * them.
+   */
+  private static List<Entry> replaceBases(
+      List<Entry> entries, Update.Builder edits, Replica read, Replica former, Replica edited) {
+    var dot = new Dot(former.actor, former.sequences.get(former.actor) + 1);
+    List<Entry> result = new ArrayList<>(entries);
+    for (FieldEdit edit : edits.build().edits()) {
+      if (edit instanceof FieldEdit.Increment) {
+        byte[] path = EntryKey.encodePath(edit.path());
+        byte[] prefix = EntryKey.appendKind(path, EntryKey.COUNTER);
+        List<Entry> observed = read.record.openReader().list(prefix);
+        Entry increment =
+            Entries.filter(
+                    edited.record.openReader().list(prefix), each -> each.getDot().equals(dot))
+                .getFirst();
+        result.removeIf(
+            each -> Counters.isBase(each) && observed.stream().anyMatch(each::hasSameId));
+        result.add(
+            Counters.createBase(
+                path,
+                BigInteger.valueOf(read.read().fields().get(edit.path()).asLong()),
+                Counters.createFloors(observed),
+                // A run that adds up to 0 may have been removed since the read.
+                BaseTerms.collect(
+                    Entries.subtractKeys(
+                        observed,
+                        Entries.subtractKeys(observed, former.record.openReader().list(prefix)))),
+                increment.stamp()));
+      }
+    }
+    result.sort(null);
+    return result;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The specification of a revert in docs/history.md, for slots that keep their types. It knows only
@@ -15,17 +16,30 @@ final class RevertModel {
     /** Adds a value, and removes the observed ones: a set, an add, or a counter's assignment. */
     REPLACE,
     REMOVE,
-    INCREMENT
+    INCREMENT,
+    /** An increment that also confirms the units whose bits the number of its read had. */
+    FORM;
+
+    boolean isIncrement() {
+      return this == INCREMENT || this == FORM;
+    }
   }
 
   /**
    * A write, which is also the unit that it adds.
    *
+   * @param value a power of 2 that no other write of a counter has
    * @param received the indexes of the writes that its site had applied
    * @param observed those of them that its context covers
    */
   record Write(
-      String slot, Kind kind, long value, boolean isJob, BitSet received, BitSet observed) {}
+      String slot,
+      Kind kind,
+      long value,
+      long readNumber,
+      boolean isJob,
+      BitSet received,
+      BitSet observed) {}
 
   private final List<Write> writes = new ArrayList<>();
 
@@ -44,14 +58,49 @@ final class RevertModel {
         units.add(write);
       }
     }
-    long sum =
-        units.stream().filter(unit -> unit.kind == Kind.INCREMENT).mapToLong(Write::value).sum();
+    long sum = units.stream().filter(unit -> unit.kind.isIncrement()).mapToLong(Write::value).sum();
     Set<Long> values =
         units.stream()
             .filter(unit -> unit.kind == Kind.REPLACE)
             .map(unit -> unit.value + sum)
             .collect(Collectors.toSet());
-    return values.isEmpty() && !units.isEmpty() ? Set.of(sum) : values;
+    if (!values.isEmpty() || units.isEmpty()) {
+      return values;
+    }
+    long jobBits =
+        writes.stream()
+            .filter(Write::isJob)
+            .mapToLong(Write::value)
+            .reduce(0, (left, right) -> left | right);
+    Set<Long> confirmed =
+        units.stream()
+            .filter(unit -> unit.kind == Kind.FORM && !isReplacedForm(unit))
+            .map(form -> sum | (form.readNumber & ~jobBits))
+            .collect(Collectors.toSet());
+    return confirmed.isEmpty() ? Set.of(sum) : confirmed;
+  }
+
+  /** Returns whether the values of a counter are those of its assignments. */
+  boolean hasAssignment() {
+    return IntStream.range(0, writes.size())
+        .anyMatch(index -> writes.get(index).kind == Kind.REPLACE && remainsAfterRevert(index));
+  }
+
+  private boolean isReplacedForm(Write form) {
+    return writes.stream()
+        .anyMatch(
+            later ->
+                later.kind == Kind.FORM
+                    && !later.isJob
+                    && (later.readNumber & form.value) != 0
+                    && (hasReadJobAssignment(form) || !hasReadJobAssignment(later)));
+  }
+
+  private boolean hasReadJobAssignment(Write form) {
+    return writes.stream()
+        .anyMatch(
+            write ->
+                write.isJob && write.kind == Kind.REPLACE && (form.readNumber & write.value) != 0);
   }
 
   private boolean remainsAfterRevert(int unit) {
@@ -68,7 +117,7 @@ final class RevertModel {
   }
 
   private boolean mayRemove(Write write, int unit) {
-    return write.kind != Kind.INCREMENT
+    return !write.kind.isIncrement()
         && write.slot.equals(writes.get(unit).slot)
         && write.observed.get(unit);
   }
@@ -77,7 +126,7 @@ final class RevertModel {
     for (int index = 0; index < writes.size(); index++) {
       Write other = writes.get(index);
       if (!other.isJob
-          && other.kind != Kind.INCREMENT
+          && !other.kind.isIncrement()
           && other.slot.equals(write.slot)
           && !write.received.get(index)) {
         return true;

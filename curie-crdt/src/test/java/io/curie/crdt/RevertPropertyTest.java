@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -242,17 +243,32 @@ final class RevertPropertyTest {
 
   @Test
   void matchesTheModel() {
-    runClusters(6000, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ false));
+    runClusters(9000, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ false));
   }
 
   @Test
   void matchesTheModelAfterARejoin() {
-    runClusters(3000, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ true));
+    runClusters(4500, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ true));
   }
 
-  /** Edits a register, an element or a counter, in the sites and in a {@link RevertModel}. */
+  @Test
+  void formsAndIncrementsThatAreConcurrentWithARevertNeedNoRepetition() {
+    runClusters(3000, cluster -> new ModelRun(cluster, "form").checkConcurrentEdits());
+  }
+
+  @Test
+  void resetsThatAreConcurrentWithARevertOfManyIncrementsNeedNoRepetition() {
+    runClusters(400, cluster -> new ModelRun(cluster, "form").checkConcurrentResets());
+  }
+
+  /**
+   * Edits a register, an element, an object or a counter, in the sites and in a {@link
+   * RevertModel}.
+   */
   private static final class ModelRun {
-    private record Read(ReadContext context, BitSet observed) {}
+    private static final List<String> MEMBERS = List.of("x", "y");
+
+    private record Read(ReadContext context, BitSet observed, RecordBody body) {}
 
     private final Cluster cluster;
     private final Random random;
@@ -260,12 +276,25 @@ final class RevertPropertyTest {
     private final List<BitSet> received = new ArrayList<>();
     private final List<List<Read>> reads = new ArrayList<>();
     private final String slot;
+
+    /** The values of the members of whole objects. */
+    private final Set<Long> wholeValues = new HashSet<>();
+
     private int valueCount;
 
     ModelRun(Cluster cluster) {
+      this(
+          cluster,
+          cluster.choose(
+              List.of(
+                  "register", "set", "object", "counter", "counter", "counter", "form", "form")));
+    }
+
+    /** The {@code slot} "form" is a counter that forms edit too. */
+    ModelRun(Cluster cluster, String slot) {
       this.cluster = cluster;
+      this.slot = slot;
       random = cluster.random;
-      slot = cluster.choose(List.of("register", "set", "counter", "counter", "counter"));
       for (int site = 0; site < SITE_COUNT; site++) {
         received.add(new BitSet());
         reads.add(new ArrayList<>());
@@ -299,7 +328,96 @@ final class RevertPropertyTest {
 
       cluster.revertFinally();
 
-      assertThat(listValues(cluster.sites.getFirst().read())).isEqualTo(model.listValues(slot));
+      RecordBody body = cluster.sites.getFirst().read();
+      if (slot.equals("object")) {
+        checkObjects(body);
+      } else {
+        assertThat(listValues(body)).isEqualTo(model.listValues(slot));
+      }
+    }
+
+    /** Each member has the model's values, and no object has the members of two whole ones. */
+    private void checkObjects(RecordBody body) {
+      List<Value> objects = readValues(body, FieldPath.of(slot));
+      for (String name : MEMBERS) {
+        List<Value> values = new ArrayList<>(readValues(body, new FieldPath(List.of(slot, name))));
+        objects.forEach(object -> values.add(object.asMap().get(name)));
+        assertThat(values.stream().filter(Objects::nonNull).map(Value::asLong))
+            .as(name)
+            .hasSameElementsAs(model.listValues(name));
+      }
+      for (Value object : objects) {
+        assertThat(
+                object.asMap().values().stream()
+                    .map(Value::asLong)
+                    .filter(wholeValues::contains)
+                    .distinct())
+            .hasSizeLessThan(2);
+      }
+    }
+
+    /** One site reverts the whole job, while the others edit the counter. */
+    void checkConcurrentEdits() {
+      cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
+      convergeAll();
+      runSteps(/* hasForeignResets= */ true);
+      convergeAll();
+      if (cluster.sites.getFirst().hasWriteOf(JOB)
+          && cluster.sites.getFirst().revert(JOB).isChanged()) {
+        cluster.trace.add("revert -> " + describe(cluster.sites.getFirst().read()));
+        if (random.nextBoolean()) {
+          cluster.sites.get(1).revert(JOB);
+        }
+        for (int count = random.nextInt(6); count > 0; count--) {
+          write(random.nextInt(SITE_COUNT), /* isJob= */ false, /* mayReset= */ false);
+          converge(random.nextInt(SITE_COUNT), random.nextInt(SITE_COUNT));
+        }
+        Set<Long> values = listConvergedValues();
+        if (model.hasAssignment() || model.listValues(slot).size() <= 1) {
+          assertThat(values).isEqualTo(model.listValues(slot));
+        } else {
+          // The forms have confirmed different removed increments, and a restored number prevails.
+          assertThat(values).isNotEmpty().isSubsetOf(model.listValues(slot));
+        }
+      }
+    }
+
+    /** The first site increments and reverts. The others edit after any part of its increments. */
+    void checkConcurrentResets() {
+      cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
+      convergeAll();
+      int jobShare = random.nextInt(1, 10);
+      int splitIndex = random.nextInt(50);
+      for (int index = 0; index < 50; index++) {
+        var known = (BitSet) received.getFirst().clone();
+        var read = new Read(cluster.sites.getFirst().replica.getContext(), known, null);
+        writeKind(0, random.nextInt(10) < jobShare, Kind.INCREMENT, read);
+        if (index <= splitIndex) {
+          converge(0, 1 + random.nextInt(2));
+        }
+      }
+      for (int site = 1; site < SITE_COUNT; site++) {
+        write(site, /* isJob= */ false, /* mayReset= */ true);
+      }
+      if (cluster.sites.getFirst().hasWriteOf(JOB)) {
+        cluster.sites.getFirst().revert(JOB);
+        Set<Long> expected = model.listValues(slot);
+        // The subtraction of a removed counter remains as 0.
+        assertThat(listConvergedValues())
+            .isIn(expected, expected.isEmpty() ? Set.of(0L) : expected);
+      }
+    }
+
+    /** Also checks that a site which prunes still agrees with the others. */
+    private Set<Long> listConvergedValues() {
+      convergeAll();
+      Replica pruned = cluster.sites.getFirst().replica;
+      pruned.record = pruned.record.pruneFloors((_, _) -> true);
+      assertThat(pruned.record.hasPruningCandidates()).isFalse();
+      assertThat(pruned.record.getDigestWithFlags())
+          .isEqualTo(cluster.sites.getLast().replica.record.getDigestWithFlags());
+      assertThat(pruned.read()).isEqualTo(cluster.sites.getLast().read());
+      return listValues(pruned.read());
     }
 
     private void rejoinLastSite() {
@@ -339,32 +457,76 @@ final class RevertPropertyTest {
 
     private void write(int site, boolean isJob, boolean mayReset) {
       var known = (BitSet) received.get(site).clone();
-      reads.get(site).add(new Read(cluster.sites.get(site).replica.getContext(), known));
+      HistoryReplica replica = cluster.sites.get(site);
+      reads.get(site).add(new Read(replica.replica.getContext(), known, replica.read()));
       Read read =
           random.nextBoolean() ? reads.get(site).getLast() : cluster.choose(reads.get(site));
-      boolean isIncrement = slot.equals("counter") && (!mayReset || random.nextBoolean());
-      if (!isIncrement && !mayReset) {
-        return;
+      if (isCounter() && (!mayReset || random.nextInt(slot.equals("form") ? 3 : 2) > 0)) {
+        boolean isForm =
+            slot.equals("form") && !listValues(read.body).isEmpty() && random.nextBoolean();
+        writeKind(site, isJob, isForm ? Kind.FORM : Kind.INCREMENT, read);
+      } else if (mayReset) {
+        boolean isRemoval = random.nextInt(slot.equals("form") ? 2 : 3) == 0;
+        writeKind(site, isJob, isRemoval ? Kind.REMOVE : Kind.REPLACE, read);
       }
-      Kind kind =
-          isIncrement ? Kind.INCREMENT : random.nextInt(3) == 0 ? Kind.REMOVE : Kind.REPLACE;
+    }
+
+    private boolean isCounter() {
+      return slot.equals("counter") || slot.equals("form");
+    }
+
+    private void writeKind(int site, boolean isJob, Kind kind, Read read) {
+      var known = (BitSet) received.get(site).clone();
       long value = slot.equals("set") ? 1 : 1L << valueCount++;
-      var edit =
-          new Mutation.Edit(createEdits(kind, value), false, Requirement.NONE, Protection.TYPES);
-      if (cluster.tryWrite(site, isJob ? JOB : null, edit, read.context)) {
-        var write = new RevertModel.Write(slot, kind, value, isJob, known, read.observed);
-        received.get(site).set(model.addWrite(write));
+      long readNumber = kind == Kind.FORM ? read.body.fields().get(FieldPath.of(slot)).asLong() : 0;
+      List<String> slots = List.of(slot);
+      BitSet observed = read.observed;
+      List<FieldEdit> edits;
+      if (slot.equals("object")) {
+        slots = random.nextBoolean() ? MEMBERS : List.of(cluster.choose(MEMBERS));
+        edits = createObjectEdits(kind, slots, value);
+        if (kind == Kind.REPLACE
+            && slots.size() == 1
+            && readValues(read.body, new FieldPath(List.of(slot, slots.getFirst()))).isEmpty()) {
+          // A member that the read did not display stays in its hidden object.
+          observed = new BitSet();
+        }
+      } else {
+        edits = createEdits(kind, readNumber + value);
       }
+      var edit = new Mutation.Edit(edits, false, Requirement.NONE, Protection.TYPES);
+      if (cluster.tryWrite(site, isJob ? JOB : null, edit, read.context)) {
+        for (String name : slots) {
+          var write = new RevertModel.Write(name, kind, value, readNumber, isJob, known, observed);
+          received.get(site).set(model.addWrite(write));
+        }
+      }
+    }
+
+    /** Sets or unsets the whole object, or else its one member in {@code names}. */
+    private List<FieldEdit> createObjectEdits(Kind kind, List<String> names, long value) {
+      boolean isWhole = names.size() > 1;
+      String path = isWhole ? slot : slot + "." + names.getFirst();
+      if (isWhole) {
+        wholeValues.add(value);
+      }
+      Update.Builder update = Update.builder();
+      return (kind == Kind.REMOVE
+              ? update.unset(path)
+              : update.set(path, isWhole ? Map.of("x", value, "y", value) : value))
+          .build()
+          .edits();
     }
 
     private List<FieldEdit> createEdits(Kind kind, long value) {
       Update.Builder update = Update.builder();
-      if (kind == Kind.REPLACE && slot.equals("counter")) {
+      if (kind == Kind.REPLACE && isCounter()) {
         var number = new TypedValue(TypedValue.Type.COUNTER, Value.of(value));
         return List.of(new FieldEdit.Put(FieldPath.of(slot), number, /* isConcurrent= */ false));
       }
       return (switch (kind) {
             case INCREMENT -> update.increment(slot, value);
+            case FORM -> update.form(Map.of(slot, value));
             case REPLACE -> slot.equals("set") ? update.add(slot, value) : update.set(slot, value);
             case REMOVE -> slot.equals("set") ? update.remove(slot, value) : update.unset(slot);
           })

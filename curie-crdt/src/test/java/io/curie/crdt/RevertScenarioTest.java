@@ -13,6 +13,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.HistoryEntry.Operation;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.time.Instant;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reverts that meet old contexts, conflicts, marks, imports, expiry and limits. */
 final class RevertScenarioTest {
@@ -364,13 +364,11 @@ final class RevertScenarioTest {
     east.revert(JOB);
 
     assertFields(east, Map.of("count", 5));
-    assertThat(east.replica.record.openReader().listCounterEntries()).hasSize(2);
+    assertThat(east.replica.record.pruneFloors((_, _) -> true).openReader().listCounterEntries())
+        .hasSize(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one part of a subtraction covers increments on both sides of the assignment's floor",
-      withExceptions = AssertionError.class)
   void doesNotLowerAConcurrentAssignmentAmidManyIncrements() {
     assignAmidManyIncrements();
     assertFields(west, Map.of("count", 7));
@@ -381,6 +379,139 @@ final class RevertScenarioTest {
     assignAmidManyIncrements();
     west.revert(JOB);
     assertFields(west, Map.of("count", 7));
+  }
+
+  @Test
+  void listOfIrregularIncrementsIsPrunedAndInNoContext() {
+    for (int count = 0; count < 2000; count++) {
+      save(east, count % 2 == 0 ? null : JOB, builder().increment("count", count), null);
+    }
+
+    east.revert(JOB);
+
+    assertThat(east.replica.getContext().listCounterEntries(EntryKey.ROOT_PATH)).hasSize(2);
+    CrdtRecord record = east.replica.record;
+    assertThat(record.pruneFloors((owner, _) -> owner != CrdtRecord.ALL_OWNERS)).isSameAs(record);
+    east.replica.record = record.pruneFloors((_, _) -> true);
+    assertThat(east.replica.record.getSizeBytes()).isLessThan(300);
+    assertThat(east.replica.record.getDigest()).isEqualTo(record.getDigest());
+    assertFields(east, Map.of("count", 999_000));
+  }
+
+  @Test
+  void undoesAJobThatRemovesACounterAndIncrementsItToTheSameNumber() {
+    save(east, null, builder().increment("count", 96), null);
+    save(east, JOB, builder().unset("count"), null);
+    save(east, JOB, builder().increment("count", 96), null);
+    east.revert(JOB);
+    save(east, null, builder().increment("count", 80), null);
+    save(west, null, builder().set("count", "unknown"), null);
+    east.converge(west);
+
+    east.revert(JOB);
+
+    assertFields(east, Map.of("count", 176));
+  }
+
+  @Test
+  void restoresAConfirmedRecordThatAJobHasKeptAndDeleted() {
+    createMarkedRecord();
+    save(east, null, builder().keep(true), null);
+    save(east, JOB, builder().keep(true), null);
+    east.write(JOB, Mutation.DELETE);
+
+    east.revert(JOB);
+
+    assertThat(east.read().deletedConcurrently()).isFalse();
+  }
+
+  @Test
+  void markedRecordEndsWithItsLastFieldAfterARevert() {
+    createMarkedRecord();
+    save(east, JOB, builder().set("phone", 2), null);
+    east.revert(JOB);
+
+    save(east, null, builder().unset("phone"), null);
+
+    assertThat(east.read()).isNull();
+  }
+
+  @Test
+  void restoresACounterWhoseRunTheRevertOfAnotherJobHasEnded() {
+    save(east, null, builder().increment("count", 500), null);
+    east.converge(west);
+    save(west, JOB, builder().set("count", 79), null);
+    save(east, "second", builder().increment("count", 4), null);
+    east.converge(west);
+
+    east.revert("second");
+    east.revert(JOB);
+
+    assertFields(east, Map.of("count", 500));
+  }
+
+  @Test
+  void keepsACounterThatAUserHasCorrectedAfterARevertOfFormatVersion4() {
+    east.isVersion4 = true;
+    save(east, null, builder().increment("count", 16), null);
+    save(east, JOB, builder().increment("count", 10), null);
+    String writeId = east.listWrites().getFirst().getId();
+    var subtraction =
+        new RevertPlan.CounterEdit(
+            EntryKey.encodePath(FieldPath.of("count")),
+            new byte[] {-20},
+            Hashing.sha256().hashUnencodedChars(writeId).asLong() >>> 1);
+    long guard = RevertPlan.computeGuard(east.replica.record, List.of());
+    var plan =
+        new RevertPlan(List.of(), guard, false, false, List.of(), List.of(), List.of(subtraction));
+    east.write(JOB, new Mutation.Revert(plan.toBytes(), 1, null));
+    save(east, null, builder().increment("count", 10), null);
+    east.isVersion4 = false;
+
+    assertThat(east.revert(JOB).keptFields()).containsExactly(FieldPath.of("count"));
+    assertFields(east, Map.of("count", 16));
+  }
+
+  @Test
+  void undoesADeleteOfFormatVersion4ThatAnEditHasSurvivedButNotARecreation() {
+    for (HistoryReplica site : List.of(east, west)) {
+      site.isVersion4 = true;
+      save(site, null, builder().set("name", "Ann"), null);
+      ReadContext read = site.replica.getContext();
+      site.write(JOB, Mutation.DELETE);
+      save(site, null, builder().set("phone", 2), site.equals(east) ? read : null);
+      site.isVersion4 = false;
+      site.revert(JOB);
+      assertThat(site.planRevert(JOB).mutation()).isNull();
+    }
+
+    assertFields(east, Map.of("name", "Ann", "phone", 2));
+    assertFields(west, Map.of("phone", 2));
+  }
+
+  @Test
+  void doesNotAddIncrementsToAnImportOfTheirSum() {
+    var number = new TypedValue(TypedValue.Type.COUNTER, Value.of(13));
+    List<FieldEdit> edits =
+        List.of(new FieldEdit.Put(FieldPath.of("count"), number, /* isConcurrent= */ false));
+    save(east, null, builder().increment("count", 13), null);
+    ReadContext read = east.replica.getContext();
+    for (HistoryReplica site : List.of(east, west)) {
+      site.write(null, new Mutation.Edit(edits, false, Requirement.NONE, Protection.TYPES));
+    }
+    east.converge(west);
+    save(east, JOB, builder().unset("count"), read);
+
+    east.revert(JOB);
+
+    assertFields(east, Map.of("count", 13));
+  }
+
+  private void createMarkedRecord() {
+    save(east, null, builder().set("name", "Ann"), null);
+    ReadContext read = east.replica.getContext();
+    save(east, null, builder().set("phone", 1), null);
+    east.write(null, Mutation.DELETE, read);
   }
 
   private void assignAmidManyIncrements() {

@@ -123,6 +123,7 @@ final class Specification {
       case FieldEdit.Put _,
           FieldEdit.FormInput _,
           FieldEdit.Discard _,
+          FieldEdit.DisplayType _,
           FieldEdit.IdempotentIncrement _ ->
           throw new IllegalArgumentException(edit.getClass().getSimpleName() + " is not modeled");
       case FieldEdit.Unset _ -> {}

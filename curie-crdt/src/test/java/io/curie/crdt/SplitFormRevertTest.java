@@ -8,16 +8,12 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The revert of a job that has changed one counter in both sites of a split. */
 final class SplitFormRevertTest {
   private static final String JOB = "job";
 
   @Test
-  @ExpectedToFail(
-      value = "the result still includes the increment that the job's form had read",
-      withExceptions = AssertionError.class)
   void undoesAnIncrementBeforeAFormThatWasConcurrentWithARemoval() {
     var east = new HistoryReplica(0);
     var west = new HistoryReplica(1);

@@ -108,6 +108,13 @@ public sealed interface FieldEdit {
   }
 
   /**
+   * Makes a conflict of types display its set, counter or register, as the source of a copy does.
+   * Only an update that restores a record may have it.
+   */
+  @Tag(10)
+  record DisplayType(FieldPath path, TypedValue.Type type) implements FieldEdit {}
+
+  /**
    * One input of a form. Only its difference from what the update's context read is written: the
    * changed members of an object, the added and removed elements of a set, a counter's increment.
    *

@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * copy it to another table or cluster.
  *
  * @param fields the values of each displayed leaf and of each field in conflict, the displayed one
- *     first. Only a conflict that displays an object is followed by descendants.
+ *     first. Only a conflict that has an object is followed by descendants.
  * @param sharedPaths the displayed members of abbreviated conflicts that were written by
  *     themselves. They also belong to the other objects, which do not list them.
  */
@@ -39,6 +39,19 @@ public record RecordContent(
 
   public RecordContent withFields(SortedMap<FieldPath, List<TypedValue>> newFields) {
     return new RecordContent(newFields, deletedConcurrently, sharedPaths);
+  }
+
+  /** Returns whether {@code path} is inside a map that its conflict lists after another type. */
+  public static boolean isHidden(Map<FieldPath, List<TypedValue>> fields, FieldPath path) {
+    for (int length = 1; length < path.segments().size(); length++) {
+      List<TypedValue> values = fields.get(new FieldPath(path.segments().subList(0, length)));
+      if (values != null
+          && values.size() > 1
+          && !(values.get(0).value() instanceof Value.ObjectValue)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public void encode(ByteWriter writer) {

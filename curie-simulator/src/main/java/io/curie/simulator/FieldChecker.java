@@ -273,7 +273,11 @@ final class FieldChecker {
       case FieldEdit.EditElements elements -> elements.removed().contains(value);
       case FieldEdit.Increment _ -> false;
       case FieldEdit.Put put -> !put.isConcurrent();
-      case FieldEdit.FormInput _, FieldEdit.Discard _, FieldEdit.IdempotentIncrement _ -> false;
+      case FieldEdit.FormInput _,
+          FieldEdit.Discard _,
+          FieldEdit.IdempotentIncrement _,
+          FieldEdit.DisplayType _ ->
+          false;
     };
   }
 
@@ -288,6 +292,7 @@ final class FieldChecker {
           case FieldEdit.Unset _,
               FieldEdit.FormInput _,
               FieldEdit.Discard _,
+              FieldEdit.DisplayType _,
               FieldEdit.IdempotentIncrement _ ->
               null;
           case FieldEdit.Put put -> put.value().value();

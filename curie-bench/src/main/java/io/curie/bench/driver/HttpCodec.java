@@ -211,6 +211,7 @@ final class HttpCodec {
         case FieldEdit.Put _,
             FieldEdit.FormInput _,
             FieldEdit.Discard _,
+            FieldEdit.DisplayType _,
             FieldEdit.IdempotentIncrement _ ->
             throw new IllegalArgumentException(
                 "no workload uses " + edit.getClass().getSimpleName());

@@ -37,6 +37,7 @@ record Edits(List<Slot> slots, long[] operands) {
         case FieldEdit.Put _,
             FieldEdit.FormInput _,
             FieldEdit.Discard _,
+            FieldEdit.DisplayType _,
             FieldEdit.IdempotentIncrement _ ->
             throw new IllegalArgumentException(edit.getClass().getSimpleName() + " is not modeled");
         case FieldEdit.Unset(FieldPath path) -> {

@@ -78,7 +78,10 @@ final class CsvLayout {
     types.forEach(
         (path, type) -> {
           List<TypedValue> values = content.fields().get(path);
-          String cell = values == null ? "" : formatCell(values, type);
+          String cell =
+              values == null || RecordContent.isHidden(content.fields(), path)
+                  ? ""
+                  : formatCell(values, type);
           cells.add(cell);
           if (values != null
               && !cell.isEmpty()

@@ -294,7 +294,7 @@ final class CsvRowParser {
       FieldPath path, List<TypedValue> values, Map<FieldPath, List<TypedValue>> fields) {
     List<TypedValue> inColumn = fields.put(path, values);
     if (inColumn == null
-        ? wasEmptied(path, values)
+        ? wasEmptied(path, values) && !RecordContent.isHidden(fields, path)
         : !inColumn.getFirst().equals(values.getFirst())) {
       throw createCellError(
           header.getReservedIndex(CsvHeader.EXTRA_NAME),

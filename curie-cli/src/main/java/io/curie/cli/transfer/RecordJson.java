@@ -81,7 +81,8 @@ final class RecordJson {
         addNested(fields, path, displayed.value());
         lastAdded = path;
       }
-      if (displayed.type() != TypedValue.Type.PLAIN) {
+      if (displayed.type() != TypedValue.Type.PLAIN
+          && !RecordContent.isHidden(content.fields(), path)) {
         types.put(path.toString(), formatType(displayed));
       }
       if (field.getValue().size() > 1) {
@@ -142,13 +143,15 @@ final class RecordJson {
         getMembers(members, CONFLICTS).keySet().stream()
             .map(FieldPath::parseWithEmptySegments)
             .collect(Collectors.toSet());
-    getMembers(members, CONFLICTS)
+    // An ancestor's name sorts before those of its descendants.
+    new TreeMap<>(getMembers(members, CONFLICTS))
         .forEach(
             (name, candidates) -> {
               FieldPath path = FieldPath.parseWithEmptySegments(name);
               List<TypedValue> values = parseCandidates(candidates);
               if (values.size() < 2
-                  || !isDisplayed(values.getFirst().value(), path, root, conflictPaths)) {
+                  || !(RecordContent.isHidden(fields, path)
+                      || isDisplayed(values.getFirst().value(), path, root, conflictPaths))) {
                 throw CurieException.invalidRequest(
                     "conflicts of %s must list several values, first the one in fields; to resolve the conflict, remove it"
                         .formatted(name));

@@ -254,6 +254,24 @@ final class EditedCellsTest {
         .value();
   }
 
+  @Test
+  void conflictInsideAHiddenMapIsExportedWithoutACell() {
+    String text =
+        """
+        {"fields": {"lab": null}, "conflicts": {
+          "lab.count": [{"value": 1, "type": "counter"}, {"value": "none"}],
+          "lab.result": [{"value": "negative"}, {"value": "positive"}],
+          "lab": [{"value": null}, {"value": {"count": 1, "result": "negative"}}]}}""";
+    RecordContent content = RecordJson.parse(RecordJson.parseValue(text));
+    var layout = new CsvLayout(Map.of("lab.result", "string"));
+
+    String row = layout.formatRecord("k", content, createBase("k", content));
+
+    assertThat(content.fields()).hasSize(3);
+    assertThat(row).startsWith("\"k\",,");
+    assertThat(parseFile(layout.formatHeader() + row).record().content()).isEqualTo(content);
+  }
+
   private static Value interpretCellWithNote(
       String exported, String cell, String exportedNote, String note) {
     var content =

@@ -215,7 +215,10 @@ public final class RequestSize {
       }
       case FieldEdit.Discard discard ->
           discard.ids().forEach(id -> decodedBytes += OBJECT_BYTES + id.length());
-      case FieldEdit.Unset _, FieldEdit.Increment _, FieldEdit.IdempotentIncrement _ -> {}
+      case FieldEdit.Unset _,
+          FieldEdit.Increment _,
+          FieldEdit.IdempotentIncrement _,
+          FieldEdit.DisplayType _ -> {}
     }
   }
 

@@ -63,7 +63,7 @@ final class TypeChecker {
         checkValue(path, value);
         return new FieldEdit.FormInput(path, new TypedValue(input.type(), value), setPaths);
       }
-      case FieldEdit.Unset _, FieldEdit.Discard _ -> {}
+      case FieldEdit.Unset _, FieldEdit.Discard _, FieldEdit.DisplayType _ -> {}
     }
     return edit;
   }

@@ -1,0 +1,159 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The writes whose sum is the number of a {@linkplain Counters base}. They let a {@link
+ * Cancellation} take a job's part out of that number.
+ *
+ * <pre>
+ * terms = list(dot(run) point(lower) point(upper)) list(dot bytes(amount))
+ *         list(long(id of a subtraction) varint(sequence))
+ * </pre>
+ *
+ * @param cancelledSequences by {@link Subtraction#id}, the sequence up to which the number already
+ *     lacks the job's increments
+ */
+record BaseTerms(
+    List<Span> spans, List<SingleWrite> singleWrites, Map<Long, Long> cancelledSequences) {
+  /** The increments of {@code run} after {@code lower} and up to {@code upper}. */
+  record Span(Dot run, RunPoint lower, RunPoint upper) {
+    boolean contains(Dot otherRun, long sequence) {
+      return run.equals(otherRun) && lower.sequence() < sequence && sequence <= upper.sequence();
+    }
+  }
+
+  /** An idempotent increment, or an assignment with what it adds to the increments. */
+  record SingleWrite(Dot dot, BigInteger amount) {}
+
+  /** Returns the terms of the number that a counter's sorted {@code entries} display. */
+  static BaseTerms collect(List<Entry> entries) {
+    List<Span> spans = new ArrayList<>();
+    List<SingleWrite> singleWrites = new ArrayList<>();
+    Map<Long, Long> cancelledSequences = new TreeMap<>();
+    Set<Long> ids = new HashSet<>();
+    List<Entry> increments = Counters.selectIncrements(entries);
+    for (Entry entry : increments) {
+      Long id = Counters.findIncrementId(entry);
+      if (id != null && ids.add(id)) {
+        singleWrites.add(new SingleWrite(entry.getDot(), Counters.getAmount(entry)));
+      } else if (Counters.isContinuable(entry)) {
+        RunPoint point = RunPoint.of(entry);
+        spans.add(
+            entry.isTotal()
+                ? new Span(Counters.getRun(entry), RunPoint.START, point)
+                : new Span(Counters.getRun(entry), point, spans.removeLast().upper));
+      }
+    }
+    for (Subtraction subtraction : Subtraction.listEffective(increments)) {
+      cancelledSequences.put(subtraction.id(), subtraction.getLastSequence());
+    }
+    Entry assignment = Counters.findDisplayedAssignment(entries);
+    BigInteger offset = Counters.getValue(entries).subtract(Counters.getValue(increments));
+    if (assignment != null && !Counters.isBase(assignment)) {
+      singleWrites.add(new SingleWrite(assignment.getDot(), offset));
+    } else if (assignment != null && offset.signum() != 0) {
+      BaseTerms inherited = of(assignment);
+      spans.addAll(inherited.spans);
+      inherited.singleWrites.stream()
+          .filter(write -> singleWrites.stream().noneMatch(each -> isSameDot(each.dot, write.dot)))
+          .forEach(singleWrites::add);
+      inherited.cancelledSequences.forEach(
+          (id, sequence) -> cancelledSequences.merge(id, sequence, Math::max));
+    }
+    return new BaseTerms(mergeSpans(spans), singleWrites, cancelledSequences);
+  }
+
+  /** Returns the union of {@code unsorted} as disjoint spans. */
+  static List<Span> mergeSpans(List<Span> unsorted) {
+    List<Span> spans = new ArrayList<>(unsorted);
+    spans.sort(Comparator.comparing(Span::run).thenComparingLong(span -> span.lower.sequence()));
+    List<Span> merged = new ArrayList<>();
+    for (Span span : spans) {
+      Span last = merged.isEmpty() ? null : merged.getLast();
+      if (last != null
+          && last.run.equals(span.run)
+          && span.lower.sequence() <= last.upper.sequence()) {
+        merged.set(merged.size() - 1, new Span(span.run, last.lower, last.upper.max(span.upper)));
+      } else {
+        merged.add(span);
+      }
+    }
+    return merged;
+  }
+
+  /** Returns whether the dots are equal, except for the renaming by a {@link Fork}. */
+  static boolean isSameDot(Dot first, Dot second) {
+    return first.sequence() == second.sequence()
+        && Actor.isSameWriter(first.actor(), second.actor());
+  }
+
+  boolean containsIncrement(Dot run, long sequence) {
+    return spans.stream().anyMatch(span -> span.contains(run, sequence));
+  }
+
+  boolean containsSingleWrite(Dot dot) {
+    return singleWrites.stream().anyMatch(write -> isSameDot(write.dot, dot));
+  }
+
+  /** A run that spans {@code fork} is listed under both of its names. */
+  BaseTerms rename(Fork fork) {
+    List<Span> renamed = new ArrayList<>();
+    for (Span span : spans) {
+      if (fork.rename(span.run).equals(span.run)) {
+        renamed.add(span);
+      }
+      Dot run = fork.renameRun(span.run, span.upper.sequence());
+      if (!run.equals(span.run)) {
+        renamed.add(new Span(run, span.lower, span.upper));
+      }
+    }
+    return new BaseTerms(renamed, singleWrites, cancelledSequences);
+  }
+
+  /** Decodes an entry that {@link Counters#isBase}. */
+  static BaseTerms of(Entry base) {
+    ByteReader reader = Counters.readDetails(base);
+    List<Span> spans =
+        reader.readList(
+            input ->
+                new Span(DotCodec.decode(input), RunPoint.decode(input), RunPoint.decode(input)));
+    List<SingleWrite> singleWrites =
+        reader.readList(
+            input -> new SingleWrite(DotCodec.decode(input), Counters.decodeAmount(input)));
+    Map<Long, Long> cancelledSequences = new TreeMap<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      cancelledSequences.put(reader.readLong(), reader.readVarLong());
+    }
+    return new BaseTerms(spans, singleWrites, cancelledSequences);
+  }
+
+  byte[] toBytes() {
+    var writer = new ByteWriter();
+    writer.writeList(
+        spans,
+        (span, output) -> {
+          DotCodec.encode(span.run, output);
+          span.lower.encode(output);
+          span.upper.encode(output);
+        });
+    writer.writeList(
+        singleWrites,
+        (write, output) -> {
+          DotCodec.encode(write.dot, output);
+          output.writeBytes(write.amount.toByteArray());
+        });
+    writer.writeVarInt(cancelledSequences.size());
+    cancelledSequences.forEach((id, sequence) -> writer.writeLong(id).writeVarLong(sequence));
+    return writer.toByteArray();
+  }
+}

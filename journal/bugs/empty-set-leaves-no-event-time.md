@@ -1,0 +1,8 @@
+# A message that emptied a set left no event time
+
+- **Found by:** an independent tester of the core.
+- **Symptom:** After `[]` on day 10, the late message of day 5 was accepted and displayed.
+- **Cause:** An empty set has no entry.
+- **Fix:** With an event time, `[]` is written as a blank register, which fixes no type.
+- **Cost:** The field reads as `[]` instead of being absent.
+- **Test:** `EventTimeTest.messageThatEmptiesASetLeavesItsTime`.
