@@ -59,6 +59,9 @@ final class CheckCommand extends DirectoryCommand {
       description = "Also change nodes and sites. It adds a site to the cluster.")
   private boolean includesMembership;
 
+  @Option(names = "--reverts", description = "Also run a job, and revert it while it runs.")
+  private boolean sendsReverts;
+
   @Option(names = "--external-faults", description = "Inject no faults, even into a local cluster.")
   private boolean areFaultsExternal;
 
@@ -81,7 +84,12 @@ final class CheckCommand extends DirectoryCommand {
     }
     var options =
         new CheckOptions(
-            seed, Duration.ofSeconds(durationSeconds), clientCount, selectFaults(), historyFile);
+            seed,
+            Duration.ofSeconds(durationSeconds),
+            clientCount,
+            selectFaults(),
+            sendsReverts,
+            historyFile);
     CheckReport report =
         HistoryCheck.run(
             endpoints,

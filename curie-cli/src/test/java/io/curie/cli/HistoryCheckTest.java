@@ -29,14 +29,28 @@ final class HistoryCheckTest {
       assertThat(result.exitCode()).as("%s%s", result.errors(), result.output()).isZero();
     }
     assertThat(Json.parse(Files.readString(directory.resolve("report.json"))).path("verdicts"))
-        // Only the faults of --membership test these two.
+        // Only the faults of --membership test the first two, and only --reverts the third.
         .filteredOn(
-            verdict -> !verdict.path("promise").asText().matches("FIRST_SYNC|SITE_FAILOVER"))
+            verdict -> !verdict.path("promise").asText().matches("FIRST_SYNC|SITE_FAILOVER|REVERT"))
         .isNotEmpty()
         .allSatisfy(
             verdict ->
                 assertThat(verdict.path("assertion_count").asLong())
                     .as("%s", verdict)
                     .isPositive());
+  }
+
+  @Test
+  void revertsUnderFaultsLeaveOnlyTheWritesOfUsers(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    try (DevCluster cluster = DevCluster.create(directory, ClusterShape.of(2, 3))) {
+      cluster.start(RunOptions.SMALL);
+      CommandResult result =
+          CommandResult.execute(
+              "check -d %s --seed 1 --duration 15 --clients 1 --faults split,kill --reverts"
+                  .formatted(directory));
+      assertThat(result.exitCode()).as("%s%s", result.errors(), result.output()).isZero();
+      assertThat(result.output()).containsPattern("REVERT +[1-9]");
+    }
   }
 }

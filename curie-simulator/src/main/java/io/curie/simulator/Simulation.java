@@ -39,6 +39,7 @@ final class Simulation {
   private final Map<Integer, FeedConsumer> feeds = new TreeMap<>();
   private @Nullable FeedConsumer movingFeed;
   private @Nullable RecordHistoryChecker recordHistory;
+  private @Nullable RevertWorkload reverts;
 
   /** Creates the simulation that {@code seed} determines, settings included. */
   Simulation(long seed) {
@@ -46,6 +47,9 @@ final class Simulation {
     if (seed % 2 == 1 || Boolean.getBoolean("recordHistory")) {
       recordHistory = new RecordHistoryChecker(cluster, history);
       workload.enableHistory(recordHistory);
+    }
+    if (Boolean.getBoolean("reverts")) {
+      var _ = enableReverts();
     }
   }
 
@@ -59,6 +63,12 @@ final class Simulation {
     operations = new SiteOperations(cluster, history, faults, workload, this::recordWipe);
     cluster.getNetwork().addObserver(new TransitionDetector(cluster, this::disturbTransition));
     cluster.getNetwork().addObserver(new SealChecker(cluster));
+  }
+
+  /** Adds a job and its reverts to the workload, which gives the seed another run. */
+  RevertWorkload enableReverts() {
+    reverts = new RevertWorkload(cluster, cluster.splitRandom(), workload::isRunning);
+    return reverts;
   }
 
   SimulatedCluster getCluster() {
@@ -95,6 +105,9 @@ final class Simulation {
             ? new Request.PutTable(Schema.TABLE, workload.hasSafeWrites())
             : RecordHistoryChecker.createDefinition(workload.hasSafeWrites()),
         new Request.PutIndex(Schema.TABLE, Schema.NOTE_INDEX, List.of(Schema.NOTE)));
+    if (reverts != null) {
+      reverts.start();
+    }
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       startFeed(site);
     }
@@ -139,7 +152,9 @@ final class Simulation {
     if (movingFeed != null && !movingFeed.getRecords().equals(records)) {
       return "the change feed that moves between sites differs from the scan";
     }
-    return recordHistory == null ? null : recordHistory.findDifference(workload.getKeys());
+    String difference =
+        recordHistory == null ? null : recordHistory.findDifference(workload.getKeys());
+    return difference != null || reverts == null ? difference : reverts.findPendingWork();
   }
 
   private void checkDurability(int site) {

@@ -20,6 +20,18 @@ final class SimulationTest {
   }
 
   @Test
+  void revertsUnderFaultsLeaveExactlyTheWritesOfUsers() {
+    int checkedRecordCount = 0;
+    for (int seed = 0; seed < 4; seed++) {
+      var simulation = new Simulation(seed);
+      RevertWorkload reverts = simulation.enableReverts();
+      simulation.run();
+      checkedRecordCount += reverts.getCheckedRecordCount();
+    }
+    assertThat(checkedRecordCount).isPositive();
+  }
+
+  @Test
   void seedReplaysExactly() {
     assertThat(computeTraceHash(7))
         .isEqualTo(computeTraceHash(7))

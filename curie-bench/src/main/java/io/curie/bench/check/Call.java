@@ -28,6 +28,7 @@ record Call(Kind kind, Table table, String target, ObjectNode body, @Nullable St
     // Only the setup and the final reads use the rest, and only through HTTP.
     CONFLICTS("GET", "/conflicts"),
     HISTORY("GET", "/records/%s/history"),
+    REVERT("POST", "/jobs/%s/revert"),
     PUT_TABLE("PUT", ""),
     PUT_INDEX("PUT", "/indexes/%s");
 

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param duration how long faults are started; the load continues until the last one has ended
  * @param clientCount the number of clients in each site that run the mixed workloads
  * @param faults what to inject into a managed cluster
+ * @param sendsReverts whether the load includes a job and its reverts
  */
 public record CheckOptions(
     long seed,
     Duration duration,
     int clientCount,
     Set<FaultKind> faults,
+    boolean sendsReverts,
     @Nullable Path historyFile) {
   public CheckOptions {
     if (!duration.isPositive() || clientCount < 1) {

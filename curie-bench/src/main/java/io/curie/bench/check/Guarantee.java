@@ -57,6 +57,8 @@ public enum Guarantee {
   SNAPSHOTS,
   /** A history lists each acknowledged write once, alike in all sites, and none once erased. */
   HISTORY,
+  /** A job that is reverted while it runs, and again after it, leaves only the users' writes. */
+  REVERT,
 
   /** A site that starts with empty disks serves nothing until its first sync. */
   FIRST_SYNC,

@@ -128,6 +128,10 @@ public final class HistoryCheck {
     SourceWorkload.declareTypes(finalSessions);
     var audits = new AuditWorkload();
     AuditWorkload.enableHistory(finalSessions);
+    var reverts = new RevertWorkload(http, recorder, findings);
+    if (options.sendsReverts()) {
+      RevertWorkload.createRecords(finalSessions);
+    }
     var access = new AccessWorkload(http, recorder, findings);
     access.createToken(finalSessions.getFirst(), options.duration());
     FaultScheduler faultScheduler =
@@ -140,6 +144,9 @@ public final class HistoryCheck {
       tasks.add(repeatStep(createSession(site, 1), snapshots::runStep));
       tasks.add(repeatStep(createSession(site, 1), audits::runStep));
       tasks.add(repeatStep(createSession(site, 1), SearchWorkload::runStep));
+    }
+    for (int site = 0; options.sendsReverts() && site < siteCount; site++) {
+      tasks.add(repeatStep(createSession(site, 1), reverts::runStep));
     }
     tasks.add(() -> injectFaults(faultScheduler));
     tasks.add(
@@ -162,19 +169,7 @@ public final class HistoryCheck {
     var finalReader = new FinalReader(http, recorder, finalSessions);
     finalReader.checkConvergence(findings);
     double convergenceSeconds = (recorder.getMicros() - convergenceStartMicros) / 1e6;
-    for (int site = siteCount; site < finalSessions.size(); site++) {
-      feedSessions.add(createSession(site, 1));
-    }
-    for (CheckSession session : feedSessions) {
-      findings.check(
-          Guarantee.CHANGE_FEED,
-          Polling.pollUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
-          () -> "the feed of site " + session.getSite() + " does not end");
-    }
-    findings.check(
-        Guarantee.CHANGE_FEED,
-        Polling.pollUntil(FEED_TIMEOUT, Objects.requireNonNull(movingFeed)::readFinalPages),
-        () -> "the feed that moves between sites does not end");
+    readFeedsToTheirEnds();
     finalReader.recordFinalReads();
     for (CheckSession session : finalSessions) {
       SearchWorkload.compareWithScan(session, findings);
@@ -186,6 +181,9 @@ public final class HistoryCheck {
     History history = recorder.toHistory();
     rollbacks.checkStatuses(history.faults(), findings);
     audits.checkHistories(finalSessions, history.faults(), findings);
+    if (options.sendsReverts()) {
+      reverts.checkRecords(finalSessions, history.faults());
+    }
     recorder.printProgress("checking " + history.operations().size() + " operations");
     if (options.historyFile() != null) {
       history.write(options.historyFile());
@@ -207,6 +205,22 @@ public final class HistoryCheck {
         convergenceSeconds,
         faultScheduler == null ? List.of() : faultScheduler.listFailovers(),
         findings.listVerdicts());
+  }
+
+  private void readFeedsToTheirEnds() throws IOException, InterruptedException {
+    for (int site = siteCount; site < finalSessions.size(); site++) {
+      feedSessions.add(createSession(site, 1));
+    }
+    for (CheckSession session : feedSessions) {
+      findings.check(
+          Guarantee.CHANGE_FEED,
+          Polling.pollUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
+          () -> "the feed of site " + session.getSite() + " does not end");
+    }
+    findings.check(
+        Guarantee.CHANGE_FEED,
+        Polling.pollUntil(FEED_TIMEOUT, Objects.requireNonNull(movingFeed)::readFinalPages),
+        () -> "the feed that moves between sites does not end");
   }
 
   private void sampleStatus(CheckSession session) throws InterruptedException {

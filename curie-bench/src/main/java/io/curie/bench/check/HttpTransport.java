@@ -61,6 +61,12 @@ final class HttpTransport implements Transport, AutoCloseable {
     return exchange(selectUrl(site), request, REQUEST_TIMEOUT);
   }
 
+  Reply sendForJob(int site, Call call, String job) throws InterruptedException {
+    FullHttpRequest request = buildRequest(call, null);
+    request.headers().set("Curie-Job", job);
+    return exchange(selectUrl(site), request, REQUEST_TIMEOUT);
+  }
+
   Reply openSnapshot(int site, int leaseSeconds) throws InterruptedException {
     String body = Json.createObject().put("lease_s", leaseSeconds).toString();
     return exchange(selectUrl(site), buildRequest("POST", "/v1/snapshots", body), REQUEST_TIMEOUT);

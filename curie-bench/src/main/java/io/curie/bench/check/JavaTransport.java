@@ -114,7 +114,7 @@ final class JavaTransport implements Transport, AutoCloseable {
               decodeToken(body, "cursor"),
               null,
               new ScanSegment(body.path("segment").asInt(), body.path("segment_count").asInt(1)));
-      case CONFLICTS, HISTORY, PUT_TABLE, PUT_INDEX ->
+      case CONFLICTS, HISTORY, REVERT, PUT_TABLE, PUT_INDEX ->
           throw new IllegalArgumentException("kind=" + call.kind() + " is sent only through HTTP");
     };
   }

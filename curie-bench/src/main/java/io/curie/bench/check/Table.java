@@ -19,6 +19,7 @@ enum Table {
   REPORTS,
   BATCHES,
   AUDITS,
+  RECODED,
   BACKLOG;
 
   boolean hasSafeWrites() {
