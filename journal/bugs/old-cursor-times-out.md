@@ -9,7 +9,9 @@
 - **Failed attempt:** With a fixed limit of 4 MiB, which also stopped scans that needed no more memory, it took 11 s.
 - **What remains:**
   - A page still passes every posting that has moved ahead of its cursor. After 1,024 steps of that, the [cursor expires](../expiring-cursors.md).
-  - Keys beyond the filter's memory need searches. So do those whose first change removed no first term, such as an addition to a set of several elements, once a later change moves them past the cursor.
+  - Keys beyond the filter's memory need searches. [Additions to sets](additions-to-sets-expire-cursors.md) did too.
+  - Each round of 256 records builds its filter again. With 40,000 of 75,000 keys moved, a tester measured pages with `fields` of 1.6 to 2.2 s instead of 0.2 s, and up to 17 s on saturated cores.
+    A shared filter would have to resume its scan in another snapshot of the history, and would compete with the sorted runs for their cache. It was not built.
 - **Cost:** 13 to 27 bytes for each moved key while such a page is read, up to a third of the response limit: at least 130,000 keys per shard, and 650,000 with 1 GiB of heap per shard.
   Keys are compared by a 64-bit hash.
 - **Tests:** `OldCursorTest`. With sorted segments, before the [log](../term-history-log.md), additions to the sets of 10,000 keys took 441 steps. They take fewer than 78 if each removal precedes the addition.

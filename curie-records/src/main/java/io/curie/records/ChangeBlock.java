@@ -147,6 +147,10 @@ final class ChangeBlock {
     return false;
   }
 
+  int getFlags() {
+    return flags;
+  }
+
   int getTermStart() {
     return termStart;
   }

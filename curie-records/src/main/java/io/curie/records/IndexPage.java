@@ -84,6 +84,10 @@ public final class IndexPage implements IndexTask {
     leafFilter = reader.getQuery().filtersTerms() ? new LeafFilter(reader, reverse) : null;
     this.movedKeys = movedKeys;
     hasMovedKeys = movedKeys != null && !movedKeys.isEmpty();
+    if (movedKeys != null && after != null) {
+      movedKeys.setPageStart(
+          posting -> order.compare(createHit(posting.copyTerm(), posting), after) <= 0);
+    }
   }
 
   @Override
@@ -251,7 +255,8 @@ public final class IndexPage implements IndexTask {
     } else if (cutoff != null && order.compare(hit, cutoff) > 0) {
       skipPartition(cursor, posting);
       return order != HitOrder.UNORDERED && posting.hasTerm(cutoff.term());
-    } else if (!addIfMoved(posting, budget)
+    } else if (!reader.followsAnotherMatch(posting, reverse)
+        && !addIfMoved(posting, budget)
         && (isConflictPosting
             ? Arrays.equals(hit.term(), findFirstTerm(posting, isConflictPosting, budget))
             : reader.isFirstMatch(posting, reverse, 0, budget))) {

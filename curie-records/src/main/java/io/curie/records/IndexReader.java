@@ -161,6 +161,14 @@ final class IndexReader implements AutoCloseable {
     return true;
   }
 
+  /**
+   * Returns whether the flags of the matching {@code posting} show that its version has an earlier
+   * match. A moved key needs no such posting either: the one that lists it is present or removed.
+   */
+  boolean followsAnotherMatch(Posting posting, boolean reverse) {
+    return (posting.flags() & getEarlierValueFlags(whereFieldCount, reverse)) != 0;
+  }
+
   /** Returns whether a posting of the history, with any prefix, can make its record match. */
   boolean mayMatch(Posting posting) {
     if (OverflowValues.isEntry(posting)

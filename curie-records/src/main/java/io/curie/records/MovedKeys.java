@@ -71,6 +71,7 @@ final class MovedKeys {
 
   private final Map<Integer, PlacementFilter> filters = new HashMap<>();
   private final long maxFilterBytes;
+  private Predicate<Posting> precedesPage = _ -> false;
   private long placementBytes;
   private long filterBytes;
   private long sortedRunBytes;
@@ -99,6 +100,11 @@ final class MovedKeys {
       partitions.put(changed.getPartition(), changed);
       unsortedPartitions.add(changed);
     }
+  }
+
+  /** {@code condition} tells whether a hit under a posting belongs to an earlier page. */
+  void setPageStart(Predicate<Posting> condition) {
+    precedesPage = condition;
   }
 
   boolean isEmpty() {
@@ -161,7 +167,9 @@ final class MovedKeys {
             return false;
           }
           HistoryReader changed = Objects.requireNonNull(partitions.get(posting.getPartition()));
-          if (changed.getSavepoint().precedes(position) && reader.mayMatch(removal)) {
+          if (changed.getSavepoint().precedes(position)
+              && reader.mayMatch(removal)
+              && !reader.followsAnotherMatch(removal, reverse)) {
             visitor.accept(posting);
           }
           return true;
@@ -194,7 +202,10 @@ final class MovedKeys {
     long totalBytes = spentBytes + budget.getRemainingBytes();
     Placement placement = findPlacement(posting, changed, budget);
     budget.chargePostings(placement.isMoved() ? 1 : 0);
-    setSpentBytes(totalBytes - budget.getRemainingBytes());
+    // Without any change, a page reads the record of a repeated key too.
+    if (posting.isRemoval() || (posting.flags() & reader.getRepetitionFlags(reverse)) == 0) {
+      setSpentBytes(totalBytes - budget.getRemainingBytes());
+    }
     return placement;
   }
 
@@ -243,7 +254,8 @@ final class MovedKeys {
   private void extendFilter(int partition, HistoryReader changed, StepBudget budget) {
     if (changed.readsStore() && ++missCount > MAX_UNFILTERED_MISS_COUNT) {
       PlacementFilter filter =
-          filters.computeIfAbsent(partition, _ -> new PlacementFilter(reader, reverse, changed));
+          filters.computeIfAbsent(
+              partition, _ -> new PlacementFilter(reader, reverse, changed, precedesPage));
       filterBytes += filter.scanStep(maxFilterBytes - filterBytes, budget);
     }
   }

@@ -3,6 +3,7 @@ package io.curie.records;
 import com.google.common.hash.Hashing;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Hashes of the terms under which one partition's {@link MovedKeys} are listed, from a sequential
@@ -18,7 +19,17 @@ final class PlacementFilter {
   /** Only a search can find the key's term. The hashes of terms are odd. */
   private static final short UNKNOWN_TERM = 2;
 
+  /**
+   * The key's changes have added no matching posting that is a first term or precedes the page. If
+   * a later change removes such a posting, the key has therefore had it since before those changes.
+   */
+  private static final short NO_EARLY_ADDITION = 4;
+
+  /** Like {@link #NO_EARLY_ADDITION}, but only for first terms. */
+  private static final short NO_FIRST_TERM_ADDITION = 6;
+
   private final IndexReader reader;
+  private final Predicate<Posting> precedesPage;
   private final TermSavepoint savepoint;
   private final int repetitionFlags;
 
@@ -37,7 +48,9 @@ final class PlacementFilter {
   private short[] termHashes = new short[2];
   private int keyCount;
 
-  PlacementFilter(IndexReader reader, boolean reverse, HistoryReader history) {
+  PlacementFilter(
+      IndexReader reader, boolean reverse, HistoryReader history, Predicate<Posting> precedesPage) {
+    this.precedesPage = precedesPage;
     this.reader = reader;
     savepoint = history.getSavepoint();
     repetitionFlags = reader.getRepetitionFlags(reverse);
@@ -45,7 +58,7 @@ final class PlacementFilter {
     nextBlockIndex = remainingRanges.element().getFirstNeededIndex();
   }
 
-  /** Returns true only if the posting's key has moved, and is not listed under its term. */
+  /** Returns true only if the posting's key has moved, and this page does not list it there. */
   boolean excludesPosting(Posting posting) {
     short termHash = termHashes[findSlot(hashKey(posting.copyKeySuffix()))];
     return !isWithinCatchUp && (termHash & 1) == 1 && termHash != hashTerm(posting);
@@ -112,10 +125,10 @@ final class PlacementFilter {
     }
     if (known == hashPosition(change.position()) || cancelsRemoval(change)) {
       putTermHash(keyHash, UNKNOWN_TERM);
-    } else if (known == EMPTY_SLOT || isPositionHash(known)) {
+    } else if (known != UNKNOWN_TERM && (known & 1) == 0) {
       // A write before the savepoint may follow the merge of its admission.
       boolean isFirstChange = change.position() > savepoint.position();
-      short termHash = isFirstChange ? findTermHash(change) : UNKNOWN_TERM;
+      short termHash = isFirstChange ? findTermHash(change, known) : UNKNOWN_TERM;
       if (termHash != EMPTY_SLOT) {
         putTermHash(keyHash, termHash);
       }
@@ -132,28 +145,40 @@ final class PlacementFilter {
   }
 
   /**
-   * If the version before {@code change} certainly did not match, returns {@link #EMPTY_SLOT}, or
-   * {@link #hashPosition} if the next one may.
+   * Returns what {@code change} adds to the {@code known} state of a key whose term is not known
+   * yet. For a key that an earlier page has listed, the hash of any term before this page will do.
    */
-  private short findTermHash(TermChange change) {
+  private short findTermHash(TermChange change, short known) {
+    if (change.postings().stream().noneMatch(reader::mayMatch)) {
+      return known;
+    }
+    boolean isOldestCandidate = known == EMPTY_SLOT || isPositionHash(known);
+    boolean addsFirstTerm = false;
+    boolean addsEarlyTerm = known == NO_FIRST_TERM_ADDITION;
     for (Posting stored : change.postings()) {
       boolean isPending = stored.hasTag() && !stored.isRemoval();
       Posting posting = isPending ? stored.toPublishedChange() : stored;
+      boolean isFirstTerm = (posting.flags() & repetitionFlags) == 0;
       if (!removesDisplayedTerm(posting)) {
-        continue;
-      }
-      boolean isMatch = reader.getQuery().containsTerm(posting.key());
-      if (isMatch && (posting.flags() & repetitionFlags) == 0) {
-        return hashTerm(posting);
-      }
-      if (!isMatch && posting.flags() == Posting.REMOVAL && !reader.includesConflicts()) {
+        if (!posting.isRemoval() && reader.mayMatch(posting)) {
+          addsFirstTerm |= isFirstTerm;
+          addsEarlyTerm = addsEarlyTerm || isFirstTerm || precedesPage.test(posting);
+        }
+      } else if (reader.getQuery().containsTerm(posting.key())) {
+        if (isFirstTerm || (known != NO_FIRST_TERM_ADDITION && precedesPage.test(posting))) {
+          return hashTerm(posting);
+        }
+      } else if (isOldestCandidate
+          && posting.flags() == Posting.REMOVAL
+          && !reader.includesConflicts()) {
         // It was the version's only term.
-        return change.postings().stream().anyMatch(reader::mayMatch)
-            ? hashPosition(change.position())
-            : EMPTY_SLOT;
+        return hashPosition(change.position());
       }
     }
-    return UNKNOWN_TERM;
+    if (addsFirstTerm) {
+      return UNKNOWN_TERM;
+    }
+    return addsEarlyTerm ? NO_FIRST_TERM_ADDITION : NO_EARLY_ADDITION;
   }
 
   private static boolean removesDisplayedTerm(Posting posting) {

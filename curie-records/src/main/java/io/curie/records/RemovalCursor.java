@@ -42,7 +42,7 @@ final class RemovalCursor {
       ChangeBlock entry = seek(run, nextIndex, budget);
       Posting stored = entry.copyPosting();
       budget.chargeSeek(stored.key().length);
-      var removal = new Posting(stored.key(), stored.termLength(), Posting.REMOVAL);
+      var removal = stored.withTag(0).toRemoval();
       if (keys.contains(removal.key())) {
         if (visitor.visitRemoval(removal, range.getPosition(entry))) {
           continue;

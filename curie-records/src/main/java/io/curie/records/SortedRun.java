@@ -31,7 +31,13 @@ final class SortedRun {
 
   /** A removed posting within its block, in the order of the keys of {@link Posting}s. */
   private record Removal(
-      byte[] block, int address, int termStart, int termEnd, int keyStart, int keyEnd) {
+      byte[] block, int address, int termStart, int termEnd, int keyStart, int keyEnd, int flags) {
+    /** Removals with other flags are distinct, because a page skips some by their flags. */
+    int comparePostings(Removal other) {
+      int order = compareKeys(other);
+      return order != 0 ? order : Integer.compare(flags, other.flags);
+    }
+
     /** No term of an index is a prefix of another. */
     int compareKeys(Removal other) {
       int order =
@@ -69,7 +75,8 @@ final class SortedRun {
               posting.getTermStart(),
               posting.getTermEnd(),
               posting.getKeyStart(),
-              posting.getKeyEnd()));
+              posting.getKeyEnd(),
+              posting.getFlags()));
     }
 
     /** Leaves the removals in the order of the log, which is cheaper for a single reader. */
@@ -79,10 +86,10 @@ final class SortedRun {
 
     SortedRun build() {
       // The sort is stable, so the last of equal postings is the newest.
-      removals.sort(Removal::compareKeys);
+      removals.sort(Removal::comparePostings);
       List<Removal> newest = new ArrayList<>(removals.size());
       for (Removal removal : removals) {
-        if (!newest.isEmpty() && newest.getLast().compareKeys(removal) == 0) {
+        if (!newest.isEmpty() && newest.getLast().comparePostings(removal) == 0) {
           newest.removeLast();
         }
         newest.add(removal);

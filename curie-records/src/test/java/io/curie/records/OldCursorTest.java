@@ -17,9 +17,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -59,23 +62,70 @@ final class OldCursorTest {
   }
 
   @Test
-  void cursorExpiresAfterManyAdditionsToSets() {
-    verifyExpiry(
-        /* keyCount= */ 60_000,
-        /* maxHeldBytes= */ 1 << 20,
-        (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "each addition to a set counts as a moved key",
-      withExceptions = CurieException.class)
   void lastPageIsExactAfterManyAdditionsToSets() {
     readLastPage(
         /* keyCount= */ 60_000,
         /* moveCount= */ 1,
         /* maxHeldBytes= */ 1 << 20,
         (number, element) -> replaceElements(number, element, /* addsFirst= */ true));
+  }
+
+  /** Each set starts with a low and a high element, and gets one between them or above both. */
+  @ParameterizedTest(name = "offset={0} hasRange={1}")
+  @CsvSource({"100000, false", "100000, true", "300000, false"})
+  void lastPageIsExactAfterAdditionsAlone(int offset, boolean hasRange) {
+    for (int number = 0; number < 50_000; number++) {
+      addElements(number, number, number + 200_000);
+    }
+    List<TermSavepoint> savepoints = List.of(new TermSavepoint(position, 0));
+    Where where = hasRange ? Where.ALL.andRange("updated", 0, null) : Where.ALL;
+    List<IndexHit> hits =
+        RecordWriter.readPage(
+            createQuery(Where.ALL.andRange("updated", 49_950, 50_000)),
+            HitOrder.ASCENDING,
+            null,
+            100);
+    for (int number = 0; number < 50_000; number++) {
+      addElements(number, number + offset);
+    }
+
+    IndexPage page =
+        RecordWriter.runTask(
+            createQuery(where).startPage(HitOrder.ASCENDING, hits.getFirst(), 100, savepoints));
+
+    assertThat(listKeys(page.getHits())).isEqualTo(listKeys(hits.subList(1, 50)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "each round builds its own filter", withExceptions = AssertionError.class)
+  void laterRoundOfAPageRepeatsNoWorkOnTheHistory() {
+    IntStream.range(0, 42_000).forEach(number -> writeValue(number, number));
+    List<TermSavepoint> savepoints = List.of(new TermSavepoint(position, 0));
+    Where unlisted = Where.ALL.andRange("updated", 40_000, null);
+    IndexHit end =
+        RecordWriter.readPage(createQuery(unlisted), HitOrder.ASCENDING, null, 1).getFirst();
+    // The listed keys move between the remaining ones.
+    IntStream.range(0, 40_000).forEach(number -> writeValue(number, 40_000 + random.nextInt(2000)));
+    List<Integer> stepCounts = new ArrayList<>();
+
+    for (int round = 0; round < 5; round++) {
+      try (IndexPage page =
+          createQuery(Where.ALL).startPage(HitOrder.ASCENDING, end, 256, savepoints)) {
+        stepCount = 1;
+        while (!page.step()) {
+          stepCount++;
+        }
+        stepCounts.add(stepCount);
+        end = page.getEnd();
+      }
+    }
+
+    assertThat(stepCounts.getLast()).as("%s", stepCounts).isLessThan(stepCounts.getFirst() / 2);
+  }
+
+  private void addElements(int keyNumber, Object... elements) {
+    writer.write(records, createKey(keyNumber), Update.builder().add("updated", elements));
+    position++;
   }
 
   @Test
@@ -132,10 +182,32 @@ final class OldCursorTest {
   @ParameterizedTest
   @EnumSource
   void keysAreListedUnderTheirOldestMatchingVersion(HitOrder order) {
-    Where where = Where.ALL.andRange("updated", 300, null);
+    verifyPages(order, Where.ALL.andRange("updated", 300, null), _ -> drawValue());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keysWithEditedSetsAreListedUnderTheirOldestMatchingVersion(HitOrder order) {
+    Map<Integer, List<Integer>> sets = new HashMap<>();
+    IntFunction<Object> editor =
+        number -> {
+          List<Integer> set = sets.computeIfAbsent(number, _ -> new ArrayList<>());
+          if (random.nextInt(5) < set.size()) {
+            set.remove(random.nextInt(set.size()));
+          } else {
+            set.add(random.nextInt(1000));
+          }
+          return List.copyOf(set);
+        };
+    verifyPages(order, Where.ALL, editor);
+    verifyPages(order, Where.ALL.andRange("updated", 300, 800), editor);
+  }
+
+  private void verifyPages(HitOrder order, Where where, IntFunction<Object> values) {
     Map<RecordKey, List<CrdtRecord>> versions = new HashMap<>();
     for (int number = 0; number < 1000; number++) {
-      versions.put(createKey(number), new ArrayList<>(List.of(writeValue(number, drawValue()))));
+      versions.put(
+          createKey(number), new ArrayList<>(List.of(writeValue(number, values.apply(number)))));
     }
     List<TermSavepoint> savepoints = List.of(new TermSavepoint(position + 2000, 0));
     for (int count = 0; count < 6000; count++) {
@@ -143,11 +215,11 @@ final class OldCursorTest {
       if (count < 2000) {
         versions.get(createKey(number)).clear();
       }
-      versions.get(createKey(number)).add(writeValue(number, drawValue()));
+      versions.get(createKey(number)).add(writeValue(number, values.apply(number)));
     }
     var query = createQuery(where).getTermQuery();
     List<IndexHit> expected = new ArrayList<>();
-    versions.values().removeIf(list -> !query.matches(list.getLast()));
+    versions.values().removeIf(list -> !query.hasMatchingTerm(list.getLast()));
     versions.forEach(
         (key, list) ->
             list.stream()
