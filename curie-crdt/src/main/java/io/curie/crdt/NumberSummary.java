@@ -15,6 +15,11 @@ import java.util.List;
 
 /** The exact sum and the extremes of {@code count} numbers. Without any, the extremes are 0. */
 public record NumberSummary(long count, BigDecimal sum, BigDecimal min, BigDecimal max) {
+  /** Large numbers can cancel each other, so a partial sum may be longer than the result. */
+  private static final int MAX_DIGIT_SPAN = 2 * Limits.MAX_NUMBER_LENGTH;
+
+  private static final int OBJECT_BYTES = 256;
+
   public static final NumberSummary EMPTY =
       new NumberSummary(0, BigDecimal.ZERO, BigDecimal.ZERO, BigDecimal.ZERO);
 
@@ -43,23 +48,48 @@ public record NumberSummary(long count, BigDecimal sum, BigDecimal min, BigDecim
   /**
    * Returns the summary of both sets of numbers.
    *
-   * @throws CurieException if the sum needs more digits than any number may have
+   * @throws CurieException if the numbers' digits span over {@link #MAX_DIGIT_SPAN} decimal places,
+   *     which does not depend on the order of the additions
    */
   public NumberSummary add(NumberSummary other) {
     if (count == 0 || other.count == 0) {
       return count == 0 ? other : this;
     }
-    BigDecimal total = sum.add(other.sum);
-    if (total.precision() > Limits.MAX_NUMBER_LENGTH) {
-      throw CurieException.tooLarge(
-          "a sum of aggregate has more than " + Limits.MAX_NUMBER_LENGTH + " digits");
+    BigDecimal lowest = min.min(other.min);
+    BigDecimal highest = max.max(other.max);
+    BigDecimal largest = lowest.abs().max(highest.abs());
+    long span =
+        (long) largest.precision() - largest.scale() + Math.max(sum.scale(), other.sum.scale());
+    if (largest.signum() != 0 && span > MAX_DIGIT_SPAN) {
+      throw createTooLargeError();
     }
-    return new NumberSummary(count + other.count, total, min.min(other.min), max.max(other.max));
+    return new NumberSummary(count + other.count, sum.add(other.sum), lowest, highest);
   }
 
+  /** Estimates the heap that this summary takes. */
+  public long getSizeBytes() {
+    // A digit takes under half a byte.
+    return count == 0
+        ? 0
+        : OBJECT_BYTES + (sum.precision() + min.precision() + max.precision()) / 2;
+  }
+
+  private static CurieException createTooLargeError() {
+    return CurieException.tooLarge(
+        "a sum of aggregate has more than " + Limits.MAX_NUMBER_LENGTH + " digits");
+  }
+
+  /**
+   * Returns the result for a client.
+   *
+   * @throws CurieException if the sum needs more digits than any number may have
+   */
   public Response.Aggregate toAggregate() {
     if (count == 0) {
       return new Response.Aggregate(0, Value.of(0), Value.NULL, Value.NULL, Value.NULL);
+    }
+    if (sum.stripTrailingZeros().precision() > Limits.MAX_NUMBER_LENGTH) {
+      throw createTooLargeError();
     }
     return new Response.Aggregate(
         count,

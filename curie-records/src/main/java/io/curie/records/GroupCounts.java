@@ -11,7 +11,6 @@ import java.util.TreeMap;
 
 /** Record counts by {@linkplain IndexTerms#decodeGroup group}, of a shard or of a whole site. */
 public final class GroupCounts {
-  public static final long SUMMARY_BYTES = 256;
 
   private final SortedMap<byte[], Long> counts = new TreeMap<>(Arrays::compareUnsigned);
   private final Map<byte[], NumberSummary> summaries = new TreeMap<>(Arrays::compareUnsigned);
@@ -38,9 +37,8 @@ public final class GroupCounts {
   /** Adds the numbers of records that {@link #add} has counted in {@code group}. */
   public void addNumbers(byte[] group, NumberSummary numbers) {
     if (numbers.count() > 0) {
-      int groupCount = summaries.size();
-      summaries.merge(group, numbers, NumberSummary::add);
-      sizeBytes += (summaries.size() - groupCount) * SUMMARY_BYTES;
+      long oldBytes = getNumbers(group).getSizeBytes();
+      sizeBytes += summaries.merge(group, numbers, NumberSummary::add).getSizeBytes() - oldBytes;
     }
   }
 

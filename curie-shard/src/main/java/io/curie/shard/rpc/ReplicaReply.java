@@ -217,10 +217,7 @@ public interface ReplicaReply {
     public long getSizeBytes() {
       return groups.stream()
           .mapToLong(
-              group ->
-                  ROW_OVERHEAD_BYTES
-                      + group.term().length
-                      + (group.numbers().count() == 0 ? 0 : GroupCounts.SUMMARY_BYTES))
+              group -> ROW_OVERHEAD_BYTES + group.term().length + group.numbers().getSizeBytes())
           .sum();
     }
   }
