@@ -74,6 +74,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** What each node sends to other nodes in place of a record. */
   final Map<Integer, ReplicaReply> getRepliesByNode = new HashMap<>();
 
+  /** Replaces the pages that a node sends to other nodes. */
+  final Map<Integer, ReplicaReply> pageRepliesByNode = new HashMap<>();
+
   CoordinatorTermMark.Match termMatch = CoordinatorTermMark.Match.SAME_BRANCH;
   Duration minLatency = Duration.ZERO;
   double lossProbability;
@@ -447,10 +450,16 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     }
 
     private RequestMessage replaceReply(RequestMessage message) {
-      return message instanceof RequestMessage.Reply(long id, long epoch, ReplicaReply.Found _)
-              && getRepliesByNode.containsKey(source.node())
-          ? new RequestMessage.Reply(id, epoch, getRepliesByNode.get(source.node()))
-          : message;
+      if (!(message instanceof RequestMessage.Reply(long id, long epoch, ReplicaReply reply))) {
+        return message;
+      }
+      Map<Integer, ReplicaReply> replacements =
+          switch (reply) {
+            case ReplicaReply.Found _ -> getRepliesByNode;
+            case ReplicaReply.Page _ -> pageRepliesByNode;
+            default -> Map.of();
+          };
+      return new RequestMessage.Reply(id, epoch, replacements.getOrDefault(source.node(), reply));
     }
 
     private void deliver(Address destination, byte[] bytes) {

@@ -14,6 +14,8 @@ import io.curie.protocol.ScanSegment;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.records.IndexQuery;
+import io.curie.shard.rpc.ReplicaReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -320,5 +322,23 @@ final class QueryTest {
             site.executeFailing(
                 new Request.Query(TABLE, "by_status", OPEN, Order.ANY, 100, null, fields)))
         .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void pageComesFromTheThirdReplicaIfTwoNodesLackTheHistory(int firstNode) {
+    FakeSite site = createSite(7, 1, 32);
+    var missing = new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING);
+    var first = (Response.QueryPage) site.execute(0, createQuery(OPEN, Order.ASCENDING, 1, null));
+
+    for (int secondNode = firstNode + 1; secondNode < 7; secondNode++) {
+      site.pageRepliesByNode.clear();
+      site.pageRepliesByNode.putAll(Map.of(firstNode, missing, secondNode, missing));
+
+      assertThat(site.execute(0, createQuery(OPEN, Order.ASCENDING, 1000, first.cursor())))
+          .isInstanceOfSatisfying(
+              Response.QueryPage.class,
+              page -> assertThat(page.keys()).hasSize(listKeysInIndexOrder(IS_OPEN).size() - 1));
+    }
   }
 }

@@ -10,10 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +51,7 @@ public final class Scatter<R extends ReplicaReply> {
   private final Map<Address, BitSet> excluded;
   private final Map<Address, BitSet> buildingByShard = new HashMap<>();
   private final Map<Address, BitSet> withoutSnapshotByShard = new HashMap<>(0);
-  private final Set<Address> shardsWithoutHistory = new HashSet<>();
+  private final Map<Address, BitSet> withoutHistoryByShard = new HashMap<>(0);
   private final BitSet refusedForNow = new BitSet();
 
   /** Unlike {@link #refusedForNow}, it outlasts a retry. */
@@ -225,7 +223,7 @@ public final class Scatter<R extends ReplicaReply> {
       case ReplicaReply.Failed(Failure failure) -> {
         // Another replica may have built the index earlier. If none has, this one is asked again.
         if (failure.equals(IndexQuery.HISTORY_MISSING)
-            && shardsWithoutHistory.add(assignment.shard())
+            && recordMissingHistory(assignment)
             && !deadline.hasPassed()) {
           reassign(assignment, assignment.partitions());
         } else {
@@ -248,6 +246,14 @@ public final class Scatter<R extends ReplicaReply> {
       }
       default -> addPart(new Part<>(assignment.partitions(), replyType.cast(reply)));
     }
+  }
+
+  /** Returns false if the shard had already lacked the history of all those partitions. */
+  private boolean recordMissingHistory(Assignment assignment) {
+    BitSet refused = withoutHistoryByShard.computeIfAbsent(assignment.shard(), _ -> new BitSet());
+    int oldCount = refused.cardinality();
+    refused.or(assignment.partitions());
+    return refused.cardinality() > oldCount;
   }
 
   private void addPart(Part<R> part) {
