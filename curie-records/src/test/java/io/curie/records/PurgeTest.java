@@ -65,7 +65,7 @@ final class PurgeTest {
       RecordWriter.flushIndexes(records);
       await(store::checkpoint);
       await(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
-      await(onPurged -> store.purge(List.of(0), onPurged));
+      await(onPurged -> store.purge(List.of(0), store.getRetirementVersion(), onPurged));
     }
     assertThat(findFiles(List.of(keptTerm))).isNotEmpty();
     assertThat(findFiles(erasedTerms)).isEmpty();
@@ -95,7 +95,7 @@ final class PurgeTest {
         }
       }
       await(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
-      await(onPurged -> store.purge(List.of(0), onPurged));
+      await(onPurged -> store.purge(List.of(0), store.getRetirementVersion(), onPurged));
     }
     assertThat(findFiles(List.of(marker))).isEmpty();
   }

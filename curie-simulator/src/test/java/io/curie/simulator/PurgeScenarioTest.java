@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures in bulks, and writes to a record that is already purged. */
 final class PurgeScenarioTest {
@@ -102,6 +104,46 @@ final class PurgeScenarioTest {
         .isInstanceOf(Response.BulkResults.class);
 
     operator.waitUntil(_ -> isPurged("a") && isPurged("b"));
+  }
+
+  @Test
+  void queuedPurgeWaitsForNoSnapshotThatOpensAMinuteAfterItsErasure() {
+    byte[] earlier = openSnapshot();
+    for (String key : List.of("first", "second")) {
+      script.call(0, new Request.EraseRecord(TABLE, key, null));
+      script.runSeconds(60);
+    }
+    byte[] later = openSnapshot();
+    script.call(0, new Request.EraseRecord(TABLE, "third", null));
+    script.runSeconds(60);
+    assertThat(List.of("first", "second", "third")).noneMatch(this::isPurged);
+
+    script.call(0, new SnapshotRequest.Close(earlier));
+    script.runSeconds(60);
+    assertThat(List.of("first", "second", "third"))
+        .filteredOn(this::isPurged)
+        .containsExactly("first", "second");
+
+    script.call(0, new SnapshotRequest.Close(later));
+    operator.waitUntil(_ -> isPurged("third"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the snapshot keeps the rows that the purge has yet to delete",
+      withExceptions = AssertionError.class)
+  void purgeWaitsForNoSnapshotThatOpensRightAfterItsErasure() {
+    script.call(0, WRITE);
+    script.call(0, new Request.EraseRecord(TABLE, "erased", null));
+    openSnapshot();
+
+    script.runSeconds(120);
+
+    assertThat(isPurged("erased")).isTrue();
+  }
+
+  private byte[] openSnapshot() {
+    return ((Response.SnapshotInfo) script.call(0, new SnapshotRequest.Open(3600))).snapshot();
   }
 
   private static Request createBulkErasure(List<String> keys) {

@@ -56,8 +56,18 @@ interface Engine extends StoreReader, AutoCloseable {
     onRetired.run();
   }
 
-  /** Waits until the value files that {@link #retireValues} has found obsolete are deleted. */
-  default void awaitValueFileDeletion(Runnable onDeleted) {
+  /** See {@link Store#getRetirementVersion}. */
+  default long getRetirementVersion() {
+    return 0;
+  }
+
+  /** See {@link Store#retainsManyRetiredValues}. */
+  default boolean retainsManyRetiredValues() {
+    return false;
+  }
+
+  /** Waits until the value files that were obsolete at {@code retirementVersion} are deleted. */
+  default void awaitValueFileDeletion(long retirementVersion, Runnable onDeleted) {
     onDeleted.run();
   }
 

@@ -314,8 +314,18 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public void awaitValueFileDeletion(Runnable onDeleted) {
-    long version = retiredVersion;
+  public long getRetirementVersion() {
+    return retiredVersion;
+  }
+
+  @Override
+  public boolean retainsManyRetiredValues() {
+    return valueFiles.retainsManyRetiredFiles();
+  }
+
+  @Override
+  public void awaitValueFileDeletion(long retirementVersion, Runnable onDeleted) {
+    long version = Math.min(retirementVersion, retiredVersion);
     RocksTask wait =
         () -> {
           while (valueFiles.hasFileRetiredBefore(version)) {

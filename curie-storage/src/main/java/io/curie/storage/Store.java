@@ -393,12 +393,24 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.retireValues(partitions, ownerKey, onRetired);
   }
 
+  /** Identifies the value files that the finished {@link #retireErasedValues} have replaced. */
+  public long getRetirementVersion() {
+    return engine.getRetirementVersion();
+  }
+
+  /** Returns whether readers keep so many replaced value files that further copies should wait. */
+  public boolean retainsManyRetiredValues() {
+    return engine.retainsManyRetiredValues();
+  }
+
   /**
    * Like {@link #compactRange}, for everything that can hold field data of {@code partitions}, the
    * engine's own metadata included. Index rows are not grouped by partition, so all are rewritten.
    * It follows {@link #retireErasedValues}, and ends once no reader keeps an obsolete file.
+   *
+   * @param retirementVersion value files that were retired after it may remain
    */
-  public void purge(List<Integer> partitions, Runnable onPurged) {
+  public void purge(List<Integer> partitions, long retirementVersion, Runnable onPurged) {
     for (int partition : partitions) {
       byte[] prefix = StoreKeys.getPartitionPrefix(partition);
       for (StoreTable table : List.of(StoreTable.RECORDS, StoreTable.STREAMS, StoreTable.STAGING)) {
@@ -414,7 +426,9 @@ public final class Store implements StoreReader, AutoCloseable {
         null,
         () ->
             engine.awaitTableFileDeletion(
-                () -> engine.awaitValueFileDeletion(() -> engine.rewriteMetadata(onPurged))));
+                () ->
+                    engine.awaitValueFileDeletion(
+                        retirementVersion, () -> engine.rewriteMetadata(onPurged))));
   }
 
   /** Returns the time spent on requested rewrites of files, without waits for readers or space. */
@@ -430,7 +444,7 @@ public final class Store implements StoreReader, AutoCloseable {
         StoreTable.RECORDS,
         prefix,
         StoreKeys.getPrefixEnd(prefix),
-        () -> engine.awaitValueFileDeletion(onReclaimed));
+        () -> engine.awaitValueFileDeletion(engine.getRetirementVersion(), onReclaimed));
   }
 
   /** Ends the garbage collection of value files, which reads values that no request needs. */

@@ -27,6 +27,8 @@ import org.rocksdb.WriteBatch;
  */
 final class ValueFiles implements Closeable {
   private static final byte[] KEY_PREFIX = "value_file/".getBytes(US_ASCII);
+  private static final long MIN_RETIRED_BYTES_LIMIT = 256 << 20;
+  private static final int RETIRED_BYTES_DIVISOR = 8;
 
   /** RocksDB's current rows may have pointed into the file between these two versions. */
   private static final class FileState {
@@ -148,6 +150,16 @@ final class ValueFiles implements Closeable {
 
   boolean hasFileRetiredBefore(long maxVersion) {
     return statesByNumber.values().stream().anyMatch(state -> state.retiredVersion < maxVersion);
+  }
+
+  boolean retainsManyRetiredFiles() {
+    long retiredBytes =
+        statesByNumber.values().stream()
+            .filter(state -> state.retiredVersion != Long.MAX_VALUE)
+            .mapToLong(state -> state.file.sizeBytes())
+            .sum();
+    return retiredBytes
+        > Math.max(MIN_RETIRED_BYTES_LIMIT, getTotalBytes() / RETIRED_BYTES_DIVISOR);
   }
 
   void deleteUnusedFiles() throws IOException {

@@ -210,6 +210,31 @@ final class ValueFilesTest {
   }
 
   @Test
+  void purgeIgnoresTheReadersOfFilesThatWereRetiredLater() throws Exception {
+    byte[] erased = putValue(0);
+    IntStream.range(1, 10).forEach(this::putValue);
+    tasks.awaitCallback(store::checkpoint);
+    eraseAndRetire(0);
+    long retirementVersion = store.getRetirementVersion();
+    var isPurged = new AtomicBoolean();
+
+    try (var _ = store.openSnapshot()) {
+      eraseAndRetire(1);
+      store.purge(List.of(0), retirementVersion, () -> isPurged.set(true));
+      runTasksUntil(isPurged::get, Duration.ofMinutes(1));
+
+      assertThat(isPurged).isTrue();
+      assertThat(isInFiles(erased)).isFalse();
+    }
+  }
+
+  private void eraseAndRetire(int id) throws Exception {
+    store.put(RECORDS, createKey(id), new byte[] {1});
+    tasks.awaitCallback(store::checkpoint);
+    tasks.awaitCallback(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
+  }
+
+  @Test
   void deletedLargeValuesAmongManySmallRowsAreCollected() throws Exception {
     for (int id = 0; id < 5000; id++) {
       store.put(RECORDS, new byte[] {0, 2, (byte) (id >> 8), (byte) id}, new byte[] {1});
@@ -258,7 +283,7 @@ final class ValueFilesTest {
   private void startPurge(
       List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onPurged) {
     store.retireErasedValues(partitions, ownerKey, () -> {});
-    store.purge(partitions, onPurged);
+    store.purge(partitions, Long.MAX_VALUE, onPurged);
   }
 
   private void runTasksUntil(BooleanSupplier condition, Duration timeout)

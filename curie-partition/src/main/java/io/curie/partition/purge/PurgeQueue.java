@@ -1,12 +1,13 @@
 package io.curie.partition.purge;
 
-import com.google.common.collect.Sets;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,10 @@ public final class PurgeQueue {
 
   private final Store store;
   private final Map<Integer, Scope> waitingPartitions = new TreeMap<>();
-  private final Map<Integer, Scope> purgingPartitions = new TreeMap<>();
+
+  /** The started batches, from the oldest. */
+  private final Deque<Map<Integer, Scope>> batches = new ArrayDeque<>();
+
   private long requestCount;
 
   public PurgeQueue(Store store) {
@@ -75,30 +79,37 @@ public final class PurgeQueue {
 
   /** Returns the number of partitions that wait for a purge or are in one. */
   public int countPartitions() {
-    return Sets.union(waitingPartitions.keySet(), purgingPartitions.keySet()).size();
+    return (int) listScopeMaps().flatMap(scopes -> scopes.keySet().stream()).distinct().count();
   }
 
   public boolean contains(int partition, RecordKey key) {
-    return Stream.of(waitingPartitions.get(partition), purgingPartitions.get(partition))
+    return listScopeMaps()
+        .map(scopes -> scopes.get(partition))
         .anyMatch(scope -> scope != null && (scope.hasAllKeys || scope.keys.contains(key)));
+  }
+
+  private Stream<Map<Integer, Scope>> listScopeMaps() {
+    return Stream.concat(Stream.of(waitingPartitions), batches.stream());
   }
 
   /** Returns the waiting partitions that match {@code isReady}, which now count as purging. */
   List<Integer> startBatch(Predicate<Integer> isReady) {
     List<Integer> batch = waitingPartitions.keySet().stream().filter(isReady).toList();
-    batch.forEach(
-        partition -> purgingPartitions.put(partition, waitingPartitions.remove(partition)));
+    if (!batch.isEmpty()) {
+      Map<Integer, Scope> scopes = new TreeMap<>();
+      batch.forEach(partition -> scopes.put(partition, waitingPartitions.remove(partition)));
+      batches.add(scopes);
+    }
     return batch;
   }
 
-  /** Removes the purging partitions, except those that were added again meanwhile. */
+  /** Removes the partitions of the oldest batch, except those that were added again since. */
   void finishBatch() {
-    for (int partition : purgingPartitions.keySet()) {
-      if (!waitingPartitions.containsKey(partition)) {
+    for (int partition : batches.remove().keySet()) {
+      if (listScopeMaps().noneMatch(scopes -> scopes.containsKey(partition))) {
         store.delete(StoreTable.METADATA, getRowKey(partition));
       }
     }
-    purgingPartitions.clear();
   }
 
   private static byte[] getRowKey(int partition) {

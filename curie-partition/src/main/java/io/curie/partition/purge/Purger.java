@@ -15,8 +15,10 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Removes erased data from a shard's files, for all queued partitions at once. It drops their old
  * deltas, Raft entries and index terms, checkpoints, replaces the log files, and rewrites the data
- * files.
+ * files. The last step waits for the snapshots that were opened before it. Later purges take their
+ * other steps meanwhile, so they wait for no snapshot that is opened much later than their
+ * erasures.
  */
 public final class Purger {
   /** The partition replicas of the shard. */
@@ -63,6 +67,9 @@ public final class Purger {
   private record Target(
       int partition, PartitionView state, VersionVector sequences, long logIndex) {}
 
+  /** A purge whose rewrite waits for the store's first {@code snapshotCount} snapshots. */
+  private record Prepared(List<Integer> partitions, long snapshotCount, long retirementVersion) {}
+
   /** The purge of a replica that has moved away waits until no replica has moved for this long. */
   private static final long SETTLING_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -77,6 +84,8 @@ public final class Purger {
   private final Replicas replicas;
   private final GroupHost groups;
   private final WriteAheadLog log;
+  private final Queue<Prepared> preparedPurges = new ArrayDeque<>();
+  private long pauseEndNanos = Long.MIN_VALUE;
   private long lastMoveNanos;
   private long lastSettledNanos;
   private long nextStartNanos = Long.MIN_VALUE;
@@ -105,7 +114,15 @@ public final class Purger {
   }
 
   public void start() {
-    environment.scheduler().schedule(MIN_PAUSE, this::startPurge);
+    environment
+        .scheduler()
+        .schedule(preparedPurges.isEmpty() ? MIN_PAUSE : POLL_INTERVAL, this::continuePurges);
+  }
+
+  private void continuePurges() {
+    if (!tryRewriteFiles()) {
+      startPurge();
+    }
   }
 
   private void startPurge() {
@@ -150,7 +167,8 @@ public final class Purger {
       lastRequestCount = queue.getRequestCount();
       lastRequestNanos = nowNanos;
     }
-    return nowNanos >= nextStartNanos
+    return nowNanos >= Math.max(nextStartNanos, pauseEndNanos)
+        && (preparedPurges.isEmpty() || !store.retainsManyRetiredValues())
         && (nowNanos >= batchDeadlineNanos || nowNanos - lastRequestNanos >= QUIET_NANOS);
   }
 
@@ -222,28 +240,54 @@ public final class Purger {
     store.retireErasedValues(
         partitions,
         HistoryRows::getRecordStoreKey,
-        () -> awaitOldReaders(partitions, store.getRewriteNanos() - startNanos));
+        () -> {
+          extendPause(store.getRewriteNanos() - startNanos);
+          var prepared =
+              new Prepared(
+                  partitions, store.getOpenedSnapshotCount(), store.getRetirementVersion());
+          waitUntil(
+              log::finishReplacingLogFiles,
+              () -> {
+                preparedPurges.add(prepared);
+                if (!tryRewriteFiles()) {
+                  start();
+                }
+              });
+        });
   }
 
-  private void awaitOldReaders(List<Integer> partitions, long retirementNanos) {
-    long snapshotCount = store.getOpenedSnapshotCount();
-    waitUntil(
-        () -> log.finishReplacingLogFiles() && !store.hasOpenSnapshotAmongFirst(snapshotCount),
-        () -> rewriteFiles(partitions, retirementNanos));
-  }
-
-  private void rewriteFiles(List<Integer> partitions, long retirementNanos) {
+  /** Finishes the prepared purges whose snapshots have ended; returns false if there is none. */
+  private boolean tryRewriteFiles() {
+    List<Prepared> ready = new ArrayList<>();
+    while (!preparedPurges.isEmpty()
+        && !store.hasOpenSnapshotAmongFirst(preparedPurges.element().snapshotCount())) {
+      ready.add(preparedPurges.remove());
+    }
+    if (ready.isEmpty()) {
+      return false;
+    }
+    List<Integer> partitions =
+        ready.stream().flatMap(each -> each.partitions().stream()).distinct().sorted().toList();
     long startNanos = store.getRewriteNanos();
     store.purge(
         partitions,
+        ready.getLast().retirementVersion(),
         () -> {
-          queue.finishBatch();
-          Duration duration =
-              Duration.ofNanos(retirementNanos + store.getRewriteNanos() - startNanos);
+          ready.forEach(_ -> queue.finishBatch());
+          Duration duration = Duration.ofNanos(store.getRewriteNanos() - startNanos);
           LOG.info(
               "Purged {} partitions; rewriting took {} ms", partitions.size(), duration.toMillis());
+          extendPause(duration.toNanos());
           environment.scheduler().schedule(duration.multipliedBy(PAUSE_FACTOR), this::start);
         });
+    return true;
+  }
+
+  /**
+   * Delays the start of the next purge after {@code workNanos} of rewriting that have just ended.
+   */
+  private void extendPause(long workNanos) {
+    pauseEndNanos = Math.max(pauseEndNanos + workNanos, getNowNanos()) + PAUSE_FACTOR * workNanos;
   }
 
   private void waitUntil(BooleanSupplier condition, Runnable next) {
