@@ -18,9 +18,20 @@ final class RejoinedCountTest {
   private long lastEmptyCountNanos;
   private long lastCount;
 
-  @ParameterizedTest(name = "seed={0} site={1}")
-  @CsvSource({"1, 0", "2, 1", "3, 0", "4, 1"})
-  void countHasARejoinedRecordWithinASecondOfAGet(int seed, int site) {
+  private Where where = Where.ALL;
+
+  /** A count without a condition is shared, and one of a rare term is routed. */
+  @ParameterizedTest(name = "seed={0} site={1} isRouted={2}")
+  @CsvSource({
+    "1, 0, false",
+    "2, 1, false",
+    "3, 0, false",
+    "4, 1, false",
+    "1, 0, true",
+    "3, 0, true"
+  })
+  void countHasARejoinedRecordAsSoonAsAGet(int seed, int site, boolean isRouted) {
+    where = isRouted ? Where.equal("status", "open") : Where.ALL;
     var sites =
         new ScriptedCluster(seed, ClusterSettings.of(2, 7, 14, 1, ScriptedCluster.SMALL_BOUNDS));
     SimulatedCluster cluster = sites.cluster;
@@ -37,8 +48,7 @@ final class RejoinedCountTest {
     sites.runSeconds(2);
 
     assertThat(lastCount).isEqualTo(1);
-    assertThat(Duration.ofNanos(lastEmptyCountNanos - firstFoundNanos).abs())
-        .isLessThan(Duration.ofSeconds(1));
+    assertThat(lastEmptyCountNanos).isLessThanOrEqualTo(firstFoundNanos);
   }
 
   private void pollNode(SimulatedCluster cluster, SimulatedNode node) {
@@ -51,7 +61,7 @@ final class RejoinedCountTest {
           }
         });
     node.submit(
-        new Request.Count(TABLE, INDEX, Where.ALL, null),
+        new Request.Count(TABLE, INDEX, where, null),
         response -> {
           if (response instanceof Response.Counts counts) {
             lastCount = counts.count();

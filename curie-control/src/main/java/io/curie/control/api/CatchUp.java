@@ -2,6 +2,7 @@ package io.curie.control.api;
 
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded;
+import java.time.Duration;
 
 /**
  * A catch-up that the local site receives. It is listed from the moment that the source has granted
@@ -21,6 +22,15 @@ public record CatchUp(
     VersionVector vectorBefore,
     VersionVector vectorAfter,
     Round round) {
+  /** From this size on, a site answers from cached counts and routes. */
+  public static final int MIN_CACHING_NODE_COUNT = 7;
+
+  /**
+   * Such a site lists a catch-up for this long before it admits it. So for this time, a current
+   * epoch without a catch-up proves that no cached result misses a new one.
+   */
+  public static final Duration MIN_NOTICE = Duration.ofSeconds(1);
+
   /**
    * The transfer of what has changed since the previous pin.
    *

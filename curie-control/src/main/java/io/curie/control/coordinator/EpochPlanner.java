@@ -26,6 +26,8 @@ final class EpochPlanner {
   private final InSyncSites inSyncSites;
   private final AsOfPlanner asOfPlanner;
   private final int termId;
+  private long noticedCatchUpId;
+  private long noticeEndNanos;
 
   EpochPlanner(
       Environment environment,
@@ -96,7 +98,20 @@ final class EpochPlanner {
     if (planned != null && listed != null && backups.lacksClosedActors(listed)) {
       return backups.isRestoreAbandoned() ? null : listed;
     }
-    return planned;
+    boolean isNoticeRunning = listed != null && pollNotice(listed);
+    return isNoticeRunning && planned != null && planned.isAdmitted() ? listed : planned;
+  }
+
+  /** Returns whether {@code listed}, of a published epoch, is within {@link CatchUp#MIN_NOTICE}. */
+  private boolean pollNotice(CatchUp listed) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (listed.id() != noticedCatchUpId) {
+      noticedCatchUpId = listed.id();
+      noticeEndNanos = nowNanos + CatchUp.MIN_NOTICE.toNanos();
+    }
+    return nowNanos < noticeEndNanos
+        && !listed.isAdmitted()
+        && state.getLayout().nodes().size() >= CatchUp.MIN_CACHING_NODE_COUNT;
   }
 
   private VersionVector getAdmissibleVector() {

@@ -6,6 +6,7 @@ import io.curie.partition.Partition;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,24 @@ final class QueryEpochs {
     return allowsStaleness && required != null && !siteClient.hasPassed(expiryNanos)
         ? new Bound(required.number(), required.asOfMillis())
         : Bound.createCurrent(epochs);
+  }
+
+  /**
+   * Passes on the {@link Epoch#catalogEpoch} that a cached result must have reached to include
+   * every visible catch-up, or null if the register does not answer. It follows {@link
+   * #selectBound}.
+   */
+  void findCatchUpEpoch(Consumer<@Nullable Long> callback) {
+    Proof proof = latestProof;
+    // MAX_STALENESS is below CatchUp.MIN_NOTICE.
+    if (proof != null
+        && proof.epoch().catchUp() == null
+        && !siteClient.hasPassed(proof.expiryNanos())) {
+      callback.accept(proof.epoch().catalogEpoch());
+    } else {
+      epochs.readCurrentEpoch(
+          epoch -> callback.accept(epoch == null ? null : epoch.catalogEpoch()));
+    }
   }
 
   private void startRefresh() {

@@ -1,5 +1,6 @@
 package io.curie.shard.query;
 
+import io.curie.control.api.CatchUp;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SnapshotIdCodec;
 import io.curie.crdt.IndexTerms;
@@ -23,6 +24,7 @@ import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.PageSourceCodec;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
+import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.SnapshotRef;
@@ -40,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * CurieException} for an invalid request, before they start anything.
  */
 public final class QueryService {
-  /** A smaller site covers all partitions with two nodes, so routing would save no call. */
-  private static final int MIN_ROUTING_NODE_COUNT = 7;
-
   private interface ResponseFactory {
     Response create(PageRead.Result page, byte @Nullable [] cursor);
   }
@@ -96,7 +95,7 @@ public final class QueryService {
         && allowsStaleness
         && isLargeSite()
         && router.isSelective(index, request.where())) {
-      router.findRoute(
+      findRoute(
           index,
           request.where(),
           route ->
@@ -245,7 +244,7 @@ public final class QueryService {
     if (!allowsStaleness || !isLargeSite() || !seesAllRecords()) {
       SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
     } else if (router.isSelective(index, request.where())) {
-      router.findRoute(
+      findRoute(
           index,
           request.where(),
           route ->
@@ -253,8 +252,33 @@ public final class QueryService {
                   client, query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
           callback);
     } else {
-      counter.countShared(query, client.isCancelled(), onReply);
+      epochs.findCatchUpEpoch(
+          catchUpEpoch -> {
+            if (catchUpEpoch == null) {
+              SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
+            } else {
+              counter.countShared(
+                  new ReplicaRequest.CountSite(query, catchUpEpoch), client.isCancelled(), onReply);
+            }
+          });
     }
+  }
+
+  private void findRoute(
+      IndexDefinition index,
+      Where where,
+      Consumer<ReplicaReply.Route> onRoute,
+      Consumer<Response> callback) {
+    epochs.findCatchUpEpoch(
+        catchUpEpoch -> {
+          if (catchUpEpoch == null) {
+            onRoute.accept(
+                new ReplicaReply.Route(
+                    siteClient.getAllPartitions(), selectBound(false).asOfMillis()));
+          } else {
+            router.findRoute(index, where, catchUpEpoch, onRoute, callback);
+          }
+        });
   }
 
   private Response createResponse(CountQuery query, int topCount, ReplicaReply reply) {
@@ -307,8 +331,9 @@ public final class QueryService {
     return !siteClient.restriction().limitsRecords();
   }
 
+  /** A smaller site covers all partitions with two nodes, so routing would save no call. */
   private boolean isLargeSite() {
-    return siteClient.selector().getNodeCount() >= MIN_ROUTING_NODE_COUNT;
+    return siteClient.selector().getNodeCount() >= CatchUp.MIN_CACHING_NODE_COUNT;
   }
 
   /**

@@ -125,8 +125,11 @@ public final class SiteCounter {
   }
 
   /** Like {@link #count} in all partitions, but may share the result with other requests. */
-  void countShared(CountQuery query, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
-    HashCode key = computeKey(query);
+  void countShared(
+      ReplicaRequest.CountSite request,
+      BooleanSupplier isCancelled,
+      Consumer<ReplicaReply> callback) {
+    HashCode key = computeKey(request);
     var waiter = new Waiter(isCancelled, callback);
     if (joinEntry(key, waiter)) {
       return;
@@ -138,7 +141,7 @@ public final class SiteCounter {
         .calls()
         .call(
             siteClient.selector().selectLeader(partition),
-            new ReplicaRequest.CountSite(query),
+            request,
             siteClient.getDeadlineNanos(CALL_TIMEOUT),
             isCancelled,
             reply -> {
@@ -148,7 +151,7 @@ public final class SiteCounter {
                   callback.accept(counts);
                 }
                 case ReplicaReply.Failed _ -> callback.accept(reply);
-                default -> startOrJoin(key, query, waiter);
+                default -> startOrJoin(key, request.query(), waiter);
               }
             });
   }
@@ -158,7 +161,7 @@ public final class SiteCounter {
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
     if (siteClient.selector().hasLayout()) {
-      startOrJoin(computeKey(request.query()), request.query(), new Waiter(isCancelled, callback));
+      startOrJoin(computeKey(request), request.query(), new Waiter(isCancelled, callback));
     } else {
       callback.accept(new ReplicaReply.Unreadable(siteClient.getAllPartitions()));
     }
@@ -224,9 +227,9 @@ public final class SiteCounter {
     }
   }
 
-  private static HashCode computeKey(CountQuery query) {
-    var writer = new ByteWriter(128);
-    CountQueryCodec.encode(query, writer);
+  private static HashCode computeKey(ReplicaRequest.CountSite request) {
+    var writer = new ByteWriter(128).writeVarLong(request.catchUpEpoch());
+    CountQueryCodec.encode(request.query(), writer);
     return Hashing.sha256().hashBytes(writer.array(), 0, writer.size());
   }
 

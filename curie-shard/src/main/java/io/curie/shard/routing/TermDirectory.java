@@ -74,10 +74,17 @@ public final class TermDirectory {
     long freshUntilNanos = Long.MIN_VALUE;
     List<Long> asOfMillis = List.of();
 
+    /** That of the last successful poll. */
+    long catchUpEpoch;
+
     Subscription(Assignment source, long nowNanos) {
       this.source = source;
       nextPollNanos = nowNanos;
       nextScanNanos = nowNanos;
+    }
+
+    boolean isFreshFor(Lookup lookup) {
+      return lookup.startNanos() < freshUntilNanos && lookup.catchUpEpoch() <= catchUpEpoch;
     }
   }
 
@@ -86,6 +93,7 @@ public final class TermDirectory {
       int prefixId,
       long hash,
       long startNanos,
+      long catchUpEpoch,
       Consumer<ReplicaReply> callback) {}
 
   /** All that depends on one filter, so that a late reply cannot affect the next filter. */
@@ -122,7 +130,7 @@ public final class TermDirectory {
       scanDeadlineNanos = siteClient.getDeadlineNanos(SCAN_IDLE_TIMEOUT);
       int prefixId = getPrefixId(prefix);
       long nowNanos = getNowNanos();
-      waitingLookups.add(new Lookup(prefix, prefixId, hash, nowNanos, callback));
+      waitingLookups.add(new Lookup(prefix, prefixId, hash, nowNanos, lastCatchUpEpoch, callback));
       // A local poll may end during the call, and change the list.
       List.copyOf(subscriptions)
           .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
@@ -151,7 +159,7 @@ public final class TermDirectory {
      * But the calls for a source with a reduced weight go to other replicas, and need not wait.
      */
     boolean awaitsPoll(Lookup lookup, Subscription subscription) {
-      return subscription.freshUntilNanos <= lookup.startNanos()
+      return !subscription.isFreshFor(lookup)
           && subscription.failedPollCount == 0
           && subscription.scannedPrefixIds.get(lookup.prefixId())
           && siteClient.selector().hasFullWeight(subscription.source.shard());
@@ -163,7 +171,7 @@ public final class TermDirectory {
       Subscription oldest = null;
       for (Subscription subscription : subscriptions) {
         if (subscription.scannedPrefixIds.get(lookup.prefixId())
-            && lookup.startNanos() < subscription.freshUntilNanos) {
+            && subscription.isFreshFor(lookup)) {
           if (oldest == null || subscription.freshUntilNanos < oldest.freshUntilNanos) {
             oldest = subscription;
           }
@@ -206,12 +214,17 @@ public final class TermDirectory {
       subscription.nextScanNanos =
           nowNanos + SCAN_INTERVAL_PER_SOURCE.toNanos() * subscriptions.size();
       Assignment source = subscription.source;
+      long catchUpEpoch = lastCatchUpEpoch;
       siteClient
           .calls()
           .call(
               source.shard(),
               new ReadTerms(
-                  source.partitions(), slices, subscription.logPosition, subscription.scan),
+                  source.partitions(),
+                  slices,
+                  subscription.logPosition,
+                  subscription.scan,
+                  catchUpEpoch),
               siteClient.getDeadlineNanos(POLL_TIMEOUT),
               reply -> {
                 subscription.isPolling = false;
@@ -221,6 +234,7 @@ public final class TermDirectory {
                       nowNanos + SiteClient.MAX_STALENESS.toNanos() - terms.ageNanos();
                   subscription.nextPollNanos =
                       nowNanos + computePollIntervalNanos(nowNanos) - terms.ageNanos();
+                  subscription.catchUpEpoch = catchUpEpoch;
                   subscription.asOfMillis = terms.asOfMillis();
                   scheduleScanStep(subscription, prefix, prefixId);
                 } else {
@@ -288,6 +302,7 @@ public final class TermDirectory {
   private final SiteClient siteClient;
   private final EpochService epochs;
   private @Nullable SliceSet sliceSet;
+  private long lastCatchUpEpoch;
   private long routeCount;
   private long routedPartitionCount;
 
@@ -313,6 +328,7 @@ public final class TermDirectory {
       }
       sliceSet = new SliceSet(slices);
     }
+    lastCatchUpEpoch = Math.max(lastCatchUpEpoch, request.catchUpEpoch());
     sliceSet.findRoute(request.prefix(), request.hash(), callback);
   }
 

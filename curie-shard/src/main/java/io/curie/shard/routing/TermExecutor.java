@@ -23,7 +23,8 @@ public final class TermExecutor {
   /** Polls within this time share a barrier, so their messages hardly grow with the site. */
   private static final long MAX_BARRIER_AGE_NANOS = SiteClient.MAX_STALENESS.toNanos() / 9;
 
-  private record Barrier(Replicas replicas, long startNanos, List<Long> asOfMillis) {}
+  private record Barrier(
+      Replicas replicas, long startNanos, List<Long> asOfMillis, long catchUpEpoch) {}
 
   private final Clock clock;
   private final EpochService epochs;
@@ -60,6 +61,7 @@ public final class TermExecutor {
     long nowNanos = clock.getMonotonicNanos();
     Barrier last = lastBarrier;
     if (last != null
+        && last.catchUpEpoch() >= request.catchUpEpoch()
         && nowNanos - last.startNanos() < MAX_BARRIER_AGE_NANOS
         && last.replicas().findUnreadable(request.partitions()).isEmpty()) {
       callback.accept(collectTerms(request, nowNanos - last.startNanos(), last.asOfMillis()));
@@ -70,7 +72,7 @@ public final class TermExecutor {
         request.partitions(),
         callback,
         replicas -> {
-          lastBarrier = new Barrier(replicas, nowNanos, asOfMillis);
+          lastBarrier = new Barrier(replicas, nowNanos, asOfMillis, request.catchUpEpoch());
           callback.accept(collectTerms(request, /* ageNanos= */ 0, asOfMillis));
         });
   }

@@ -57,6 +57,7 @@ public final class TermRouter {
   public void findRoute(
       IndexDefinition index,
       Where where,
+      long catchUpEpoch,
       Consumer<Route> onSuccess,
       Consumer<? super Failure> onFailure) {
     IndexPrefix prefix = IndexPrefix.of(index, where);
@@ -65,7 +66,7 @@ public final class TermRouter {
         siteClient,
         TermFilter.getSlice(hash, siteClient.environment().cluster().partitionCount()),
         Route.class,
-        new ReplicaRequest.FindRoute(prefix, hash),
+        new ReplicaRequest.FindRoute(prefix, hash, catchUpEpoch),
         onSuccess,
         onFailure);
   }

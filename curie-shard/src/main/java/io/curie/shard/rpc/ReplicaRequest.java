@@ -187,18 +187,28 @@ public sealed interface ReplicaRequest {
 
   /** Asks for a recent count of the whole site; {@link ReplicaReply.SiteCounts}. */
   @Tag(10)
-  record CountSite(CountQuery query) implements ReplicaRequest {}
+  record CountSite(CountQuery query, long catchUpEpoch) implements ReplicaRequest {}
 
-  /** Looks a term up in the shard's term directory; {@link ReplicaReply.Route}. */
+  /**
+   * Looks a term up in the shard's term directory; {@link ReplicaReply.Route}.
+   *
+   * @param catchUpEpoch a published epoch whose admissions the result includes, here and in {@link
+   *     CountSite} and {@link ReadTerms}
+   */
   @Tag(11)
-  record FindRoute(IndexPrefix prefix, long hash) implements ReplicaRequest {}
+  record FindRoute(IndexPrefix prefix, long hash, long catchUpEpoch) implements ReplicaRequest {}
 
   /**
    * Reads the terms in {@code slices} that {@code partitions} have gained since {@code
    * logPosition}, and those of one step of {@code scan}; {@link ReplicaReply.Terms}.
    */
   @Tag(12)
-  record ReadTerms(BitSet partitions, BitSet slices, @Fixed long logPosition, @Nullable Scan scan)
+  record ReadTerms(
+      BitSet partitions,
+      BitSet slices,
+      @Fixed long logPosition,
+      @Nullable Scan scan,
+      long catchUpEpoch)
       implements ReplicaRequest {
     /** A scan of all postings of an index. {@code position} is empty at its start. */
     public record Scan(IndexPrefix prefix, byte[] position) {}
