@@ -29,7 +29,7 @@ The new site must also list every key that the consumer holds in another state. 
   The cursor keeps its vector for that check, because the sync may follow the move.
 
 Moving is an option and not the default, because a record can return to an older state. An interrupted import, which asks the feed what it may have written, relies on the refusal.
-No site can name the keys of writes that were lost with another site, so those stay in a consumer's copy.
+No site can name the keys of writes that were lost with another site, so a cursor that may have delivered one [expires at that site's retirement](bugs/moved-feed-keeps-lost-writes.md).
 
 ## Retention
 

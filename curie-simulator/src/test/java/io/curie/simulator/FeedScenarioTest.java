@@ -162,6 +162,38 @@ final class FeedScenarioTest {
   }
 
   @Test
+  void retirementExpiresOnlyTheCursorThatHasDeliveredALostWrite() {
+    writeRecords(0, "replicated", 3);
+    var exact = new Consumer(ANY_SITE);
+    exact.readAllPages(0);
+    sites.runSeconds(4);
+    exact.readAllPages(0);
+    sites.isolate(0);
+    writeRecords(0, "lost", 1);
+    var ahead = new Consumer(ANY_SITE);
+    assertThat(ahead.readAllPages(0)).contains("lost0");
+    sites.cluster.getNodes(0).forEach(SimulatedNode::wipe);
+    sites.runSeconds(5);
+    ahead.readAllPages(1);
+    exact.readAllPages(1);
+
+    Value actors =
+        new SiteOperator(sites, 1).execute("site.describe", Map.of("name", "site0")).get("actors");
+    for (int site : List.of(1, 2)) {
+      new SiteOperator(sites, site)
+          .execute("site.retire", Map.of("name", "site0", "actors", actors));
+    }
+    sites.runSeconds(30);
+
+    assertThat(ahead.requestPage(1, 10))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
+    exact.readAllPages(1);
+    assertThat(exact.records).isEqualTo(sites.scan(1));
+  }
+
+  @Test
   void anotherSiteNeedsTheOption() {
     var consumer = new Consumer(FeedOptions.DEFAULT);
     consumer.readAllPages(0);

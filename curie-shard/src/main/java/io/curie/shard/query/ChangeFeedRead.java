@@ -2,6 +2,7 @@ package io.curie.shard.query;
 
 import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -43,6 +44,11 @@ public final class ChangeFeedRead {
   /** Fills a page that has only a new cursor, since an empty one means that the feed is drained. */
   private static final String PLACEHOLDER_KEY = "_placeholder";
 
+  private static final Response.Failure LOST_CHANGES =
+      new Response.Failure(
+          ErrorCode.CURSOR_EXPIRED,
+          "cursor has expired, because its feed may have delivered writes that were lost with a retired site; start again without a cursor");
+
   private final SiteClient siteClient;
 
   /** Gives each round its own cancellation, so that a long poll's last round still answers. */
@@ -59,6 +65,7 @@ public final class ChangeFeedRead {
   private final FeedWatcher watcher;
   private final FeedProgress progress;
   private final List<CoordinatorTermMark> foreignMarks;
+  private final FeedCursor requestCursor;
   private @Nullable PageCursor scanCursor;
 
   /** Set while consecutive rounds find only changes of other tables. */
@@ -97,6 +104,7 @@ public final class ChangeFeedRead {
             ? FeedCursor.createInitial(actor, request.options().segment())
             : FeedCursor.decode(
                 tokens.verify(getScope(), token, "cursor is malformed or belongs to another feed"));
+    requestCursor = cursor;
     foreignMarks = cursor.actor() == actor ? List.of() : cursor.extension().termMarks();
     progress =
         new FeedProgress(cursor.moveTo(actor, request.options().allowsAnySite()), siteClient);
@@ -110,6 +118,10 @@ public final class ChangeFeedRead {
   /** After a rollback, the epochs of another site's cursor can stand for other changes here. */
   private void checkBranches(long deadlineNanos) {
     Epoch latest = watcher.getEpochs().getLatestEpoch();
+    if (latest != null && requestCursor.hasLostChanges(latest)) {
+      callback.accept(LOST_CHANGES);
+      return;
+    }
     boolean isUndecided = false;
     for (CoordinatorTermMark mark : foreignMarks) {
       CoordinatorTermMark.Match match = watcher.getEpochs().matchTermMark(mark);
@@ -194,16 +206,37 @@ public final class ChangeFeedRead {
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
   private void respondOrPoll(boolean hasMore) {
     if (!changesByKey.isEmpty() || (!hasMore && isWaitOver.getAsBoolean())) {
-      byte[] cursor =
-          tokens.sign(
-              getScope(), progress.toCursor(actor, scanCursor, watcher.getEpochs()).encode());
-      callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
+      findShownEpochs();
     } else if (hasMore) {
       continueSkipping();
     } else {
       skipDeadlineNanos = null;
       watcher.awaitChange(request.table(), progress, isWaitOver, this::startRound);
     }
+  }
+
+  /** The page's replicas may know a later epoch than this shard, so it reads the register. */
+  private void findShownEpochs() {
+    VersionVector earlier = requestCursor.shownEpochs();
+    if (changesByKey.isEmpty() || siteClient.environment().cluster().sites().size() == 1) {
+      respond(earlier);
+      return;
+    }
+    watcher
+        .getEpochs()
+        .readCurrentEpoch(
+            epoch ->
+                respond(
+                    epoch == null
+                        ? earlier.with(actor, Long.MAX_VALUE)
+                        : earlier.max(epoch.vector()).with(actor, epoch.number())));
+  }
+
+  private void respond(VersionVector shownEpochs) {
+    FeedCursor cursor = progress.toCursor(actor, scanCursor, watcher.getEpochs(), shownEpochs);
+    callback.accept(
+        new Response.ChangePage(
+            List.copyOf(changesByKey.values()), tokens.sign(getScope(), cursor.encode())));
   }
 
   /** Returns the progress before the client times out, or each retry would start over. */

@@ -1,6 +1,7 @@
 package io.curie.shard.query;
 
 import io.curie.control.api.CoordinatorTermMark;
+import io.curie.control.api.Epoch;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
@@ -18,9 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param actor the incarnation to which {@code positions} and {@code digest} belong
  * @param scan the rest of the initial scan, or null
+ * @param shownEpochs cover every change that the consumer has received from any site; the cursors
+ *     of release 0.3.0 lack them
  */
 record FeedCursor(
-    int actor, List<Long> positions, @Nullable PageCursor scan, long digest, Extension extension) {
+    int actor,
+    List<Long> positions,
+    @Nullable PageCursor scan,
+    long digest,
+    Extension extension,
+    VersionVector shownEpochs) {
   /**
    * The part that the cursors of release 0.2.0 lack.
    *
@@ -44,7 +52,8 @@ record FeedCursor(
 
   /** Returns a cursor without positions, which then become the current ones. */
   static FeedCursor createInitial(int actor, ScanSegment segment) {
-    return new FeedCursor(actor, List.of(), null, 0, Extension.createInitial(segment, null));
+    return new FeedCursor(
+        actor, List.of(), null, 0, Extension.createInitial(segment, null), VersionVector.EMPTY);
   }
 
   static FeedCursor decode(ByteReader payload) {
@@ -62,7 +71,8 @@ record FeedCursor(
         payload.readLong(),
         payload.hasRemaining()
             ? FeedCursorExtensionCodec.decode(payload)
-            : Extension.createInitial(ScanSegment.WHOLE_TABLE, null));
+            : Extension.createInitial(ScanSegment.WHOLE_TABLE, null),
+        payload.hasRemaining() ? VersionVector.decode(payload) : VersionVector.EMPTY);
   }
 
   ByteWriter encode() {
@@ -71,7 +81,14 @@ record FeedCursor(
             .writeInt(actor)
             .writeList(positions, (position, output) -> output.writeVarLong(position));
     payload.writeNullable(scan, PageCursorCodec::encode).writeLong(digest);
-    return FeedCursorExtensionCodec.encode(extension, payload);
+    shownEpochs.encode(FeedCursorExtensionCodec.encode(extension, payload));
+    return payload;
+  }
+
+  /** Returns whether the consumer may have changes that {@code epoch} proves to be lost. */
+  boolean hasLostChanges(Epoch epoch) {
+    return epoch.closedActors().stream()
+        .anyMatch(closed -> shownEpochs.get(closed) > epoch.vector().get(closed));
   }
 
   /**
@@ -94,6 +111,7 @@ record FeedCursor(
         List.of(),
         scan,
         0,
-        Extension.createInitial(extension.segment(), extension.completeEpochs()));
+        Extension.createInitial(extension.segment(), extension.completeEpochs()),
+        shownEpochs);
   }
 }

@@ -55,7 +55,8 @@ final class FeedProgress {
     movedEpochs = cursor.extension().movedEpochs();
   }
 
-  FeedCursor toCursor(int actor, @Nullable PageCursor scan, EpochService epochs) {
+  FeedCursor toCursor(
+      int actor, @Nullable PageCursor scan, EpochService epochs, VersionVector shownEpochs) {
     return new FeedCursor(
         actor,
         positions,
@@ -66,7 +67,8 @@ final class FeedProgress {
             completeEpochs,
             epochs.listTermMarks(completeEpochs),
             refreshEpoch,
-            movedEpochs));
+            movedEpochs),
+        shownEpochs);
   }
 
   ScanSegment getSegment() {
