@@ -42,7 +42,7 @@ Each read passes a barrier although its data is fixed, so that it knows every ac
 so a replica saves those keys until then.
 
 The purge waits for open snapshots, as it does for a backup. Each shard enforces the age limit of six hours without the coordinator. We took that for the bound of the delay,
-but an independent reading found a second wait, for the snapshots that read the replaced value files, and an erasure can queue behind a running purge. So the bound is a day.
+but an independent reading found a second wait, for the snapshots that read the replaced value files, and an erasure can queue behind a running purge. That made the bound a day, until [two](bugs/snapshot-delays-later-purges.md) [fixes](bugs/queued-purge-waits-for-later-snapshots.md).
 
 ## Measurements
 
@@ -80,7 +80,7 @@ Finding them in the store instead would have read every staged record when a rep
 
 **A replica that installs a Raft snapshot loses the clients' snapshots.** Under the simulator's small logs that needs no fault, and in seed 10001287 it hit two replicas of one partition within 4 s.
 The frame could outlive the replica's state, but nothing reports the erasures that the replica has skipped. We left that: on a server, it takes a lag of over a gigabyte of log.
-The manual names this loss, and `SnapshotChecker` excuses an expiry if two replicas of one partition were offered a Raft snapshot after the opening. With that, both seeds pass on the builds where they had failed.
+`SnapshotChecker` excused such an expiry, until [a refill kept the frame](bugs/refill-ends-snapshot.md).
 
 ## Retained write buffers
 

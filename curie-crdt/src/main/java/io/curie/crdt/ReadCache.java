@@ -45,6 +45,10 @@ public final class ReadCache {
     this.siteNames = List.copyOf(siteNames);
   }
 
+  public List<String> getSiteNames() {
+    return siteNames;
+  }
+
   /**
    * Reads {@code fields}, or all if that is null, of a present {@code record} in a partition that
    * has applied {@code sequences}. The caller must not modify the body.

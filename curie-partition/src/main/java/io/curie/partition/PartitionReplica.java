@@ -370,7 +370,14 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public byte @Nullable [] installChunk(byte[] chunk) {
-    return PartitionSnapshot.installChunk(services.records(), partition, chunk, this::requestPurge);
+    return PartitionSnapshot.installChunk(
+        services.records(),
+        partition,
+        chunk,
+        key -> {
+          requestPurge();
+          services.snapshots().recordInstalledErasure(partition, key);
+        });
   }
 
   @Override
@@ -388,6 +395,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public void close() {
     closeState();
+    services.snapshots().removeReplica(partition);
     // This shard will not learn of later erasures, so its files must lose the cleared data now.
     requestPurge();
     onClosed.accept(this);
@@ -625,11 +633,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private void closeState() {
     onChanged.run();
     if (!isCleared) {
+      if (group.isDamaged()) {
+        services.snapshots().removeReplica(partition);
+      } else {
+        services.snapshots().startRefill(partition);
+      }
       isCleared = true;
       state.cancelPlans();
       stopLeading();
       catchUpSource.setPins(List.of());
-      services.snapshots().removeReplica(partition);
       readGate.close();
     }
   }

@@ -47,6 +47,7 @@ import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.ClientRequest;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
+import io.curie.shard.rpc.SnapshotRef;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -264,6 +265,34 @@ final class RequestDispatcher {
     if (request.table().equals(Limits.SYSTEM_TABLE)) {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
+    SnapshotRef snapshot = siteClient.snapshot();
+    // A read of records needs only its table's name, and so no other partition's majority.
+    if (snapshot == null
+        || (!(request instanceof Request.Query || request instanceof Request.Count)
+            && canUseCached(catalogs.get(), request))) {
+      resolveInCurrentCatalog(request, origin, callback);
+      return;
+    }
+    snapshots.readCatalog(
+        snapshot,
+        catalogs.get(),
+        frozen -> {
+          try {
+            checkDeadline(origin);
+            if (canUseCached(frozen, request)) {
+              execute(frozen, request, origin, callback);
+            } else {
+              resolveInCurrentCatalog(request, origin, callback);
+            }
+          } catch (CurieException e) {
+            callback.accept(Response.Failure.of(e));
+          }
+        },
+        callback);
+  }
+
+  private void resolveInCurrentCatalog(
+      Request.TableRequest request, ClientRequest origin, Consumer<Response> callback) {
     if (catalogs.isFresh() && canUseCached(catalogs.get(), request)) {
       execute(catalogs.get(), request, origin, callback);
       return;
@@ -400,8 +429,15 @@ final class RequestDispatcher {
   }
 
   private IndexSelection selectIndex(Catalog catalog, Catalog.Table table, String name) {
-    return new IndexSelection(
-        queries, catalogs.getReplacedIndexes(), getIndex(catalog, table, name));
+    IndexDefinition index = getIndex(catalog, table, name);
+    SnapshotRef snapshot = siteClient.snapshot();
+    // Concurrent creations of one name have no record of the serving one.
+    return snapshot == null
+            || (catalogs.get().getServingIndexes().selectRecords(index).isEmpty()
+                && catalog.getServingIndexes().selectRecords(index).isEmpty())
+        ? IndexSelection.ofCurrent(queries, index, catalogs.getReplacedIndexes())
+        : IndexSelection.ofSnapshot(
+            queries, index, catalog.getServingIndexes().findServing(index, snapshot.actor()));
   }
 
   private static IndexDefinition getIndex(Catalog catalog, Catalog.Table table, String name) {

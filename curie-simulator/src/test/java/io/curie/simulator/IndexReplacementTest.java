@@ -7,6 +7,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
@@ -14,12 +15,12 @@ import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The index by_area sorts by age at first, and in the opposite order after its replacement. */
 final class IndexReplacementTest {
@@ -149,9 +150,6 @@ final class IndexReplacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a snapshot's reads use the current catalog",
-      withExceptions = AssertionError.class)
   void snapshotOutlastsTheReplacementOfItsIndex() {
     byte[] snapshot =
         ((Response.SnapshotInfo) sites.call(0, new SnapshotRequest.Open(600))).snapshot();
@@ -164,5 +162,61 @@ final class IndexReplacementTest {
                 new SnapshotRequest.Read(
                     snapshot, new Request.Count(TABLE, "by_area", Where.ALL, null))))
         .isInstanceOf(Response.Counts.class);
+  }
+
+  @Test
+  void snapshotKeepsTheOrderAndCursorsOfTheDefinitionThatServedAtItsOpening() {
+    defineIndex("area", "onset");
+    sites.runSeconds(10);
+    byte[] snapshot = openSnapshot();
+    var first = (Response.QueryPage) sites.call(0, readPage(snapshot, null));
+    defineIndex("area", "age");
+    sites.runSeconds(70);
+
+    assertThat(first.keys()).containsExactly(FIRST_BY_ONSET);
+    for (SimulatedNode node : sites.cluster.getNodes(0)) {
+      assertThat(((Response.QueryPage) sites.call(node, readPage(snapshot, first.cursor()))).keys())
+          .containsExactly("k" + (RECORD_COUNT - 2));
+    }
+  }
+
+  @Test
+  void snapshotOutlastsTheDropsOfItsIndexAndTable() {
+    byte[] snapshot = openSnapshot();
+    assertThat(sites.call(0, new Request.DropIndex(TABLE, "by_area")))
+        .isEqualTo(new Response.Done());
+    sites.runSeconds(5);
+    assertThat(((Response.QueryPage) sites.call(0, readPage(snapshot, null))).keys())
+        .containsExactly(FIRST_BY_AGE);
+
+    List<Request.RecordWrite> deletes =
+        IntStream.range(0, RECORD_COUNT)
+            .<Request.RecordWrite>mapToObj(
+                id -> new Request.DeleteRecord(TABLE, "k" + id, null, Requirement.NONE, true, null))
+            .toList();
+    sites.call(0, new Request.Bulk(TABLE, deletes, null));
+    sites.runSeconds(5);
+    new SiteOperator(sites, 0).execute("table.drop", Map.of("table", TABLE));
+    sites.runSeconds(70);
+
+    var get = new Request.Get(TABLE, FIRST_BY_AGE, null);
+    assertThat(((Response.Failure) sites.call(0, get)).code()).isEqualTo(ErrorCode.UNKNOWN_TABLE);
+    for (SimulatedNode node : sites.cluster.getNodes(0)) {
+      assertThat(sites.call(node, new SnapshotRequest.Read(snapshot, get)))
+          .isInstanceOf(Response.Found.class);
+      assertThat(((Response.QueryPage) sites.call(node, readPage(snapshot, null))).keys())
+          .containsExactly(FIRST_BY_AGE);
+    }
+  }
+
+  private byte[] openSnapshot() {
+    return ((Response.SnapshotInfo) sites.call(0, new SnapshotRequest.Open(600))).snapshot();
+  }
+
+  private static Request readPage(byte[] snapshot, byte[] cursor) {
+    return new SnapshotRequest.Read(
+        snapshot,
+        new Request.Query(
+            TABLE, "by_area", Where.equal("area", 1), Order.ASCENDING, 1, cursor, null));
   }
 }

@@ -23,11 +23,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots under writes, erasures, catch-ups and failures. */
 final class SnapshotScenarioTest {
@@ -241,24 +241,54 @@ final class SnapshotScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a refilled replica loses its snapshots",
-      withExceptions = AssertionError.class)
   void outlastsRefillsOfSlowReplicas() {
     byte[] snapshot = openSnapshot(3600);
-    for (SimulatedNode slow : sites.cluster.getNodes(0)) {
-      slow.handOffLeaderships();
-      slow.setLogDelayNanos(Duration.ofSeconds(20).toNanos());
-      SimulatedNode gateway = sites.cluster.getNodes(0).get((slow.getId() + 1) % 3);
-      Update update = Update.builder().set("text", "x".repeat(100_000)).build();
-      for (int count = 0; count < 200; count++) {
-        sites.call(gateway, new Request.UpdateRecord(TABLE, "k", update, null));
-      }
-      slow.setLogDelayNanos(0);
-      sites.runSeconds(40);
-    }
+
+    sites.cluster.getNodes(0).forEach(slow -> refillNode(slow, _ -> {}));
 
     assertThat(findError(snapshot, get("k"))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void refilledReplicasHideTheErasuresThatTheyHaveSkipped() {
+    writeRecords(0, "old", 60);
+    Map<String, RecordBody> expected = sites.scan(0);
+    byte[] snapshot = openSnapshot(3600);
+    List<String> keys = List.copyOf(expected.keySet());
+
+    for (SimulatedNode slow : sites.cluster.getNodes(0)) {
+      refillNode(
+          slow,
+          gateway -> {
+            for (int index = slow.getId() % 3; index < 48; index += 3) {
+              sites.call(gateway, new Request.EraseRecord(TABLE, keys.get(index), null));
+              expected.remove(keys.get(index));
+            }
+          });
+    }
+
+    for (SimulatedNode node : sites.cluster.getNodes(0)) {
+      var scan = new Request.Scan(TABLE, 100, null, null);
+      var page = (Response.RecordPage) sites.call(node, new SnapshotRequest.Read(snapshot, scan));
+      assertThat(page.records())
+          .map(record -> record.key())
+          .containsExactlyInAnyOrderElementsOf(expected.keySet());
+    }
+    assertThat(findError(snapshot, COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  /** {@code writer} sends further writes to another node while {@code slow} lags. */
+  private void refillNode(SimulatedNode slow, Consumer<SimulatedNode> writer) {
+    slow.handOffLeaderships();
+    slow.setLogDelayNanos(Duration.ofSeconds(20).toNanos());
+    SimulatedNode gateway = sites.cluster.getNodes(0).get((slow.getId() + 1) % 3);
+    Update update = Update.builder().set("text", "x".repeat(100_000)).build();
+    for (int count = 0; count < 200; count++) {
+      sites.call(gateway, new Request.UpdateRecord(TABLE, "k", update, null));
+    }
+    writer.accept(gateway);
+    slow.setLogDelayNanos(0);
+    sites.runSeconds(40);
   }
 
   @Test

@@ -67,6 +67,7 @@ final class ShardSnapshot {
 
   /** Adds a replica whose {@code state} is that of {@code pin}. */
   void addReplica(int partition, PartitionState state, Pin pin) {
+    removeReplica(partition); // After a refill, its log can reach the pin again.
     var atPin = new SharedSnapshot(indexes.getStore().openSnapshot());
     var replica = new SnapshotReplica(partition, state, pin, atPin.openReader());
     replicas.put(partition, replica);

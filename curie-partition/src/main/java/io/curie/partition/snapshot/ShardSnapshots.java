@@ -7,6 +7,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.state.PartitionState;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.records.IndexStore;
+import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryBudget;
 import java.util.LinkedHashMap;
@@ -68,9 +69,37 @@ public final class ShardSnapshots {
 
   public void addReplica(int partition, PartitionState state) {
     liveReplicas.put(partition, state);
+    setLiveState(partition, state);
   }
 
-  /** The state that replaces this one may include erasures that nobody reports. */
+  /**
+   * Keeps the snapshots of {@code partition} while its state is replaced. Each erased record of the
+   * next state must be passed to {@link #recordInstalledErasure} before {@link #addReplica}.
+   */
+  public void startRefill(int partition) {
+    snapshots.values().stream()
+        .filter(snapshot -> snapshot.findReplica(partition) != null)
+        .forEach(ShardSnapshot::freezeWaitingReplicas);
+    liveReplicas.remove(partition);
+    setLiveState(partition, null);
+  }
+
+  /** Ignores an erasure of a staged catch-up, which {@link #prepareAdmission} records later. */
+  public void recordInstalledErasure(int partition, RecordKey key) {
+    if (!snapshots.isEmpty() && RecordStore.read(indexes.getStore(), partition, key).isErased()) {
+      recordErasure(partition, key);
+    }
+  }
+
+  private void setLiveState(int partition, @Nullable PartitionState state) {
+    for (ShardSnapshot snapshot : snapshots.values()) {
+      SnapshotReplica replica = snapshot.findReplica(partition);
+      if (replica != null) {
+        replica.setLiveState(state);
+      }
+    }
+  }
+
   public void removeReplica(int partition) {
     liveReplicas.remove(partition);
     snapshots.values().forEach(snapshot -> snapshot.removeReplica(partition));
@@ -129,7 +158,7 @@ public final class ShardSnapshots {
   }
 
   private int getMaxErasureCount() {
-    return MAX_ERASURE_COUNT / liveReplicas.size();
+    return MAX_ERASURE_COUNT / Math.max(1, liveReplicas.size());
   }
 
   private PartitionState getLiveReplica(int partition) {

@@ -12,6 +12,7 @@ import io.curie.records.RecordStore;
 import io.curie.storage.StoreSnapshot;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,6 @@ public final class SnapshotReplica implements RecordSource {
   private static final int MAX_REWOUND_CHANGE_COUNT = 1 << 16;
 
   private final int partition;
-  private final PartitionState liveState;
   private final VersionVector version;
   private final VersionVector sequences;
   private final @Nullable BranchTip localTip;
@@ -31,6 +31,9 @@ public final class SnapshotReplica implements RecordSource {
 
   /** Of the store at the pin, until the {@link #frame} has the same records. */
   private StoreSnapshot reader;
+
+  /** Null during a refill. */
+  private @Nullable PartitionState liveState;
 
   private @Nullable FrozenRecords frame;
   private boolean isClosed;
@@ -52,14 +55,18 @@ public final class SnapshotReplica implements RecordSource {
     return frame;
   }
 
-  /** Returns whether the snapshot has ended here, after which no erasure is recorded. */
-  public boolean isClosed() {
+  /** Returns false during a refill, and once the snapshot has ended here. */
+  public boolean isReadable() {
+    return !isClosed && liveState != null;
+  }
+
+  boolean isClosed() {
     return isClosed;
   }
 
   /** Returns whether the record has been erased since the pin, up to the last read barrier. */
   public boolean isErased(RecordKey key) {
-    if (!isClosed && liveState.mayHavePendingChange(key)) {
+    if (!isClosed && liveState != null && liveState.mayHavePendingChange(key)) {
       var _ = liveState.borrowRecord(key); // Merges an admitted erasure.
     }
     return erasedKeys.contains(key);
@@ -89,7 +96,7 @@ public final class SnapshotReplica implements RecordSource {
 
   @Override
   public long findBranchId(Dot dot) {
-    return liveState.findBranchId(dot);
+    return getLiveState().findBranchId(dot);
   }
 
   @Override
@@ -99,10 +106,18 @@ public final class SnapshotReplica implements RecordSource {
 
   /** Returns the keys that may have changed since the pin, or null if they are too many. */
   @Nullable List<RecordKey> listChangedKeys() {
-    long changeCount = liveState.getChangePosition() - feedPosition;
+    long changeCount = getLiveState().getChangePosition() - feedPosition;
     return changeCount > MAX_REWOUND_CHANGE_COUNT
         ? null
-        : liveState.readChanges(feedPosition, (int) changeCount);
+        : getLiveState().readChanges(feedPosition, (int) changeCount);
+  }
+
+  void setLiveState(@Nullable PartitionState state) {
+    liveState = state;
+  }
+
+  private PartitionState getLiveState() {
+    return Objects.requireNonNull(liveState);
   }
 
   void setFrame(FrozenRecords readyFrame) {

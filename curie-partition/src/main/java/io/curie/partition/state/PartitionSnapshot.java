@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.crdt.RecordKey;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -13,6 +14,7 @@ import io.curie.storage.StoreTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +101,7 @@ public final class PartitionSnapshot implements SnapshotSource {
    * @return null, or a chunk with the rows that this step has left
    */
   public static byte @Nullable [] installChunk(
-      RecordStore records, int partition, byte[] chunk, Runnable onErasure) {
+      RecordStore records, int partition, byte[] chunk, Consumer<RecordKey> onErasure) {
     var reader = new ByteReader(chunk);
     Section section = SECTIONS.get(reader.readByte());
     BooleanSupplier hasBudget = records.getStore().createWriteBudget(INSTALL_STEP_BYTES);
@@ -116,7 +118,7 @@ public final class PartitionSnapshot implements SnapshotSource {
         case RECORDS -> {
           boolean isErased = records.installRecordRow(partition, key, value);
           if (isErased) {
-            onErasure.run();
+            onErasure.accept(RecordKey.fromBytes(Arrays.copyOfRange(key, Short.BYTES, key.length)));
           }
         }
         case STAGING -> records.installStagingRow(partition, key, value);

@@ -75,7 +75,7 @@ final class CatchUpReplica implements ReplicaListener {
     source.state.save();
     var snapshot = new PartitionSnapshot(source.records.getStore(), 0, 1 << 10);
     for (byte[] chunk; (chunk = snapshot.readChunk()) != null; ) {
-      PartitionSnapshot.installChunk(records, 0, chunk, () -> {});
+      PartitionSnapshot.installChunk(records, 0, chunk, _ -> {});
     }
     snapshot.close();
     state = openState();

@@ -210,7 +210,7 @@ final class ResumedCommandTest implements ReplicaListener {
 
     var snapshot = new PartitionSnapshot(store, 0, 64 << 10);
     for (byte[] chunk = snapshot.readChunk(); chunk != null; ) {
-      byte[] remainder = PartitionSnapshot.installChunk(target, 0, chunk, () -> {});
+      byte[] remainder = PartitionSnapshot.installChunk(target, 0, chunk, _ -> {});
       // A step ends with the record that exceeds its budget.
       assertThat(target.getStore().getBufferedBytes()).isLessThan(3 << 20);
       target.getStore().checkpoint(() -> {});

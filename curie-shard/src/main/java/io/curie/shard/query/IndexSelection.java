@@ -7,20 +7,41 @@ import io.curie.protocol.Response;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.cache.ReplacedIndexes;
 import io.curie.shard.rpc.ClientCallback;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a query or count to the definition of its index that serves; see {@link ReplacedIndexes}.
+ *
+ * @param servingPredecessor the former definition that answers new queries, if any
+ * @param predecessors the former definitions whose cursors work
  */
 public record IndexSelection(
-    QueryService queries, ReplacedIndexes replaced, IndexDefinition index) {
+    QueryService queries,
+    IndexDefinition index,
+    @Nullable IndexDefinition servingPredecessor,
+    List<IndexDefinition> predecessors) {
+  public static IndexSelection ofCurrent(
+      QueryService queries, IndexDefinition index, ReplacedIndexes replaced) {
+    return new IndexSelection(
+        queries, index, replaced.findServingPredecessor(index), replaced.listPredecessors(index));
+  }
+
+  /** {@code serving} is the definition that was in force in the snapshot, if that is known. */
+  public static IndexSelection ofSnapshot(
+      QueryService queries, IndexDefinition index, @Nullable IndexDefinition serving) {
+    return serving == null || serving.equals(index)
+        ? new IndexSelection(queries, index, null, List.of())
+        : new IndexSelection(queries, index, serving, List.of(serving));
+  }
+
   public void query(Request.Query request, boolean allowsStaleness, Consumer<Response> callback) {
     execute(
         request.cursor() == null
-            ? replaced.findServingPredecessor(index)
-            : replaced.listPredecessors(index).stream()
+            ? servingPredecessor
+            : predecessors.stream()
                 .filter(predecessor -> queries.hasCursorOf(predecessor, request))
                 .findFirst()
                 .orElse(null),
@@ -30,7 +51,7 @@ public record IndexSelection(
 
   public void count(Request.Count request, boolean allowsStaleness, Consumer<Response> callback) {
     execute(
-        replaced.findServingPredecessor(index),
+        servingPredecessor,
         (selected, onResponse) -> queries.count(selected, request, allowsStaleness, onResponse),
         callback);
   }

@@ -8,11 +8,13 @@ import io.curie.control.api.SnapshotId;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -21,6 +23,7 @@ import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.SnapshotRef;
 import io.curie.shard.rpc.SnapshotRefCodec;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,8 @@ public final class SnapshotService {
 
   /** The snapshots whose lease this gateway has extended within their renewal interval. */
   private final Set<Long> renewedPinIds = new HashSet<>();
+
+  private final Map<SnapshotId, Catalog> catalogsBySnapshot = new HashMap<>();
 
   public SnapshotService(
       SiteClient siteClient,
@@ -105,6 +110,36 @@ public final class SnapshotService {
       callCoordinator(AdminOperation.SNAPSHOT_RENEW, pinId, _ -> {});
     }
     return snapshot;
+  }
+
+  /**
+   * Passes the definitions in {@code snapshot} to {@code onRead}.
+   *
+   * @param current is shared with the snapshot if no definition has changed since
+   */
+  public void readCatalog(
+      SnapshotRef snapshot,
+      Catalog current,
+      Consumer<Catalog> onRead,
+      Consumer<? super Failure> onFailure) {
+    Catalog cached = catalogsBySnapshot.get(snapshot.id());
+    if (cached != null) {
+      onRead.accept(cached);
+      return;
+    }
+    Scatter.start(
+        siteClient.withSnapshot(snapshot),
+        Partitioner.SYSTEM_PARTITION,
+        ReplicaReply.Definitions.class,
+        new ReplicaRequest.ReadCatalog(current.getDigest()),
+        reply -> {
+          catalogsBySnapshot.keySet().removeIf(id -> id.hasEnded(epochs.getLatestEpoch()));
+          Value definitions = reply.definitions();
+          onRead.accept(
+              catalogsBySnapshot.computeIfAbsent(
+                  snapshot.id(), _ -> definitions == null ? current : new Catalog(definitions)));
+        },
+        onFailure);
   }
 
   private SnapshotRef decodeToken(byte[] token) {

@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,10 +57,8 @@ public final class CatalogExecutor {
   }
 
   public void readCatalog(ReplicaRequest.ReadCatalog request, Consumer<ReplicaReply> callback) {
-    var partitions = new BitSet();
-    partitions.set(Partitioner.SYSTEM_PARTITION);
     readBatcher.await(
-        partitions,
+        getSystemPartitions(),
         Partition.CURRENT_RECORDS,
         callback,
         replicas -> {
@@ -69,6 +68,12 @@ public final class CatalogExecutor {
               new ReplicaReply.Definitions(
                   checkedPosition, isKnown ? null : current.definitions(), /* catalogEpoch= */ 0));
         });
+  }
+
+  static BitSet getSystemPartitions() {
+    var partitions = new BitSet();
+    partitions.set(Partitioner.SYSTEM_PARTITION);
+    return partitions;
   }
 
   public void listStoredTables(
@@ -89,7 +94,9 @@ public final class CatalogExecutor {
   private Snapshot getSnapshot(Partition replica) {
     Snapshot current = snapshot;
     if (current == null || !isUnchanged(current, replica)) {
-      Value definitions = readDefinitions(replica);
+      Value definitions =
+          readDefinitions(
+              (after, limit) -> replica.scanRecords(Limits.SYSTEM_TABLE, after, limit), siteNames);
       current = new Snapshot(replica, definitions, Catalog.computeDigest(definitions));
     }
     snapshot = current;
@@ -107,12 +114,14 @@ public final class CatalogExecutor {
         && changes.stream().noneMatch(key -> key.getTable().equals(Limits.SYSTEM_TABLE));
   }
 
-  private Value readDefinitions(Partition replica) {
+  /** {@code scanner} returns a limited number of the system table's records after a key. */
+  static Value readDefinitions(
+      BiFunction<@Nullable RecordKey, Integer, RecordBatch> scanner, List<String> siteNames) {
     Map<String, Value> definitions = new HashMap<>();
     RecordKey after = null;
     RecordBatch step;
     do {
-      step = replica.scanRecords(Limits.SYSTEM_TABLE, after, SCAN_STEP_RECORD_COUNT);
+      step = scanner.apply(after, SCAN_STEP_RECORD_COUNT);
       for (KeyedRecord keyed : step.records()) {
         after = keyed.key();
         if (keyed.record().isPresent()) {

@@ -75,7 +75,7 @@ public record SnapshotExecutor(
       FrozenRecords frame = replica == null ? null : replica.findFrame();
       if (replica == null) {
         (snapshots.isBeforePin(request.id(), partition) ? pending : missing).set(partition);
-      } else if (frame == null) {
+      } else if (frame == null || !replica.isReadable()) {
         pending.set(partition);
       } else if (index != null && !frame.hasIndex(index)) {
         missing.set(partition);
@@ -118,6 +118,7 @@ public record SnapshotExecutor(
   private static BitSet getPartitions(ReplicaRequest request) {
     return switch (request) {
       case ReplicaRequest.CheckSnapshot check -> check.partitions();
+      case ReplicaRequest.ReadCatalog _ -> CatalogExecutor.getSystemPartitions();
       case ReplicaRequest.GetRecord get -> RecordExecutor.getPartitions(List.of(get.key()));
       case ReplicaRequest.ReadRecords read -> RecordExecutor.getPartitions(read.keys());
       case ReplicaRequest.ReadPage read -> read.partitions();

@@ -11,6 +11,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.protocol.Where;
@@ -23,6 +24,7 @@ import io.curie.records.IndexTask;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
+import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.RecordStamp;
@@ -80,6 +82,7 @@ final class SnapshotRead {
     switch (request) {
       case ReplicaRequest.GetRecord get -> call.awaitMemory(() -> getRecord(get));
       case ReplicaRequest.ReadRecords read -> call.awaitMemory(new KeyRead(read)::readStep);
+      case ReplicaRequest.ReadCatalog read -> call.awaitMemory(() -> readCatalog(read));
       case ReplicaRequest.CountMatches count -> countMatches(count);
       case ReadPage read when read.source() instanceof PageSource.Matches source ->
           readMatches(read, source);
@@ -98,7 +101,7 @@ final class SnapshotRead {
 
   private @Nullable ReplicaReply findClosedReplicas() {
     var closed = new BitSet();
-    replicas.forEach((partition, replica) -> closed.set(partition, replica.isClosed()));
+    replicas.forEach((partition, replica) -> closed.set(partition, !replica.isReadable()));
     return closed.isEmpty() ? null : new ReplicaReply.SnapshotMissing(closed);
   }
 
@@ -166,6 +169,24 @@ final class SnapshotRead {
                   ? new ReplicaReply.Failed(RecordExecutor.NOT_FOUND)
                   : new ReplicaReply.Found(data));
         });
+  }
+
+  private void readCatalog(ReplicaRequest.ReadCatalog request) {
+    readOffThread(
+        () ->
+            CatalogExecutor.readDefinitions(
+                (after, limit) ->
+                    RecordStore.scan(
+                        reader, Partitioner.SYSTEM_PARTITION, Limits.SYSTEM_TABLE, after, limit),
+                renderer.readCache().getSiteNames()),
+        definitions ->
+            respond(
+                new ReplicaReply.Definitions(
+                    /* version= */ 0,
+                    Catalog.computeDigest(definitions) == request.knownDigest()
+                        ? null
+                        : definitions,
+                    /* catalogEpoch= */ 0)));
   }
 
   private void countMatches(ReplicaRequest.CountMatches request) {
