@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
@@ -131,7 +132,7 @@ final class QueryChecker {
     return settledKeys;
   }
 
-  /** A query of all statuses, whose keys move between its pages. It is exact, or it fails. */
+  /** A query of all statuses, whose keys move between its pages. Only a fault may expire it. */
   private final class SlowPages {
     final SiteClient client;
     final History.Read read;
@@ -150,6 +151,12 @@ final class QueryChecker {
           response -> {
             if (response instanceof Response.QueryPage page) {
               receivePage(page);
+            } else if (((Response.Failure) response).code() == ErrorCode.CURSOR_EXPIRED
+                && client.hasKeptAllNodesSince(read.startNanos())) {
+              throw new Violation(
+                  "index",
+                  "the cursor of site=%d from %.3f s expired without a fault: %s"
+                      .formatted(read.site(), read.startNanos() / 1e9, response));
             }
           });
     }

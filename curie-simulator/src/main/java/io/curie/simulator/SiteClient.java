@@ -82,7 +82,7 @@ final class SiteClient {
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CONTEXT_REQUIRED -> true;
-          // The workload's other queries fix the only field of their index.
+          // QueryChecker knows when this query began. The others fix their index's only field.
           case CURSOR_EXPIRED ->
               !(request instanceof Request.Query query)
                   || (query.cursor() != null && query.where().equals(QueryChecker.ANY_STATUS));

@@ -1,8 +1,5 @@
 package io.curie.simulator;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
@@ -10,8 +7,6 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
-import io.curie.runtime.Address;
-import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,15 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotChecker {
   private static final int READ_COUNT = 12;
 
-  private record SitePartition(int site, int partition) {}
-
   private final SimulatedCluster cluster;
   private final History history;
   private final List<String> keys;
   private final RandomSource random;
-
-  /** The time at which each node was last offered a Raft snapshot of a partition. */
-  private final Table<SitePartition, Integer, Long> refillNanos = HashBasedTable.create();
 
   private long endNanos;
 
@@ -53,28 +43,9 @@ final class SnapshotChecker {
 
   void start(Duration duration, IntFunction<SiteClient> clientFactory) {
     endNanos = cluster.getEvents().getNowNanos() + duration.toNanos();
-    cluster.getNetwork().addObserver((_, to, message) -> recordRefill(to, message));
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       scheduleSnapshot(site, clientFactory);
     }
-  }
-
-  private void recordRefill(Address destination, Message message) {
-    if (message instanceof GroupMessage.SnapshotOffer offer) {
-      var partition = new SitePartition(destination.site(), offer.id().groupId());
-      refillNanos.put(partition, destination.node(), cluster.getEvents().getNowNanos());
-    }
-  }
-
-  /**
-   * A refilled replica loses its snapshots, and the simulator's small logs need no fault for that.
-   */
-  private boolean hasRefilledMajoritySince(int site, long startNanos) {
-    return refillNanos.rowMap().entrySet().stream()
-        .filter(row -> row.getKey().site() == site)
-        .anyMatch(
-            row ->
-                row.getValue().values().stream().filter(nanos -> nanos >= startNanos).count() > 1);
   }
 
   /** The interval keeps the open and the abandoned snapshots below the site's limit. */
@@ -130,8 +101,7 @@ final class SnapshotChecker {
                   request instanceof Request.Query || request instanceof Request.Count;
               if (readsIndex && keys.stream().anyMatch(history::mayBeErased)) {
                 scheduleRead();
-              } else if (client.hasKeptAllNodesSince(read.startNanos())
-                  && !hasRefilledMajoritySince(read.site(), read.startNanos())) {
+              } else if (client.hasKeptAllNodesSince(read.startNanos())) {
                 throw createViolation("expired without a fault: " + failure);
               }
             }

@@ -12,6 +12,10 @@ record Fault(Effect effect, List<Integer> sites, long startMicros, long endMicro
   enum Effect {
     /** Nothing crosses between {@code sites} and the other sites. */
     SEPARATED,
+    /**
+     * Nodes of the site are stopped, wiped or replaced, so its snapshots and cursors may expire.
+     */
+    NODE_FAULT,
     /** The site may refuse requests. */
     MAJORITY_AT_RISK,
     /** The site must not acknowledge a write. */
@@ -27,6 +31,10 @@ record Fault(Effect effect, List<Integer> sites, long startMicros, long endMicro
   }
 
   boolean overlaps(Operation operation) {
-    return startMicros <= operation.endMicros() && operation.startMicros() <= endMicros;
+    return overlaps(operation.startMicros(), operation.endMicros());
+  }
+
+  boolean overlaps(long fromMicros, long toMicros) {
+    return startMicros <= toMicros && fromMicros <= endMicros;
   }
 }

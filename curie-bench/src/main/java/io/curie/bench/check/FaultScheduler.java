@@ -67,7 +67,11 @@ final class FaultScheduler {
     for (int round = 1; recorder.getMicros() < endMicros; round++) {
       Thread.sleep(random.nextInt(3000));
       if (!siteOperations.isEmpty() && (round % 3 == 1 || nodeFaults.isEmpty())) {
+        long startMicros = recorder.getMicros();
         runSiteOperation(drawFault(operationQueue, siteOperations));
+        for (int site = 0; site < siteCount; site++) {
+          recorder.addFault(Fault.Effect.NODE_FAULT, List.of(site), startMicros);
+        }
       }
       List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
       List<Parallel.Action> tasks = new ArrayList<>();
@@ -75,7 +79,12 @@ final class FaultScheduler {
           nodeFaults.isEmpty() ? List.<Integer>of() : sites.subList(0, (siteCount + 1) / 2)) {
         FaultKind kind = drawFault(nodeQueue, nodeFaults);
         var siteFault = new SiteFault(cluster, site, http, recorder, findings, random.nextLong());
-        tasks.add(() -> siteFault.inject(kind).ifPresent(failovers::add));
+        tasks.add(
+            () -> {
+              long startMicros = recorder.getMicros();
+              siteFault.inject(kind).ifPresent(failovers::add);
+              recorder.addFault(Fault.Effect.NODE_FAULT, List.of(site), startMicros);
+            });
       }
       boolean cutsLinks = !linkFaults.isEmpty() && round % 3 != 0;
       runRound(tasks, cutsLinks ? drawFault(linkQueue, linkFaults) : null);

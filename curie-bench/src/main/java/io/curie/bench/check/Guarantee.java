@@ -36,6 +36,7 @@ public enum Guarantee {
   INDEX_FRESHNESS,
   /**
    * A paged query returns each key that matches throughout exactly once, in order and full pages.
+   * Its cursor expires only in a node fault.
    */
   PAGING,
   /** A scan, whole or in segments, lists each record that exists throughout exactly once. */
@@ -53,6 +54,7 @@ public enum Guarantee {
   SOURCE_FEEDS,
   /**
    * A snapshot has the writes that preceded it, and its scans, multi-gets and counts always agree.
+   * Only a node fault ends it within its lease.
    */
   SNAPSHOTS,
   /** A history lists each acknowledged write once, alike in all sites, and none once erased. */

@@ -180,6 +180,9 @@ public final class HistoryCheck {
 
     History history = recorder.toHistory();
     rollbacks.checkStatuses(history.faults(), findings);
+    if (cluster != null) {
+      snapshots.checkExpiries(history);
+    }
     audits.checkHistories(finalSessions, history.faults(), findings);
     if (options.sendsReverts()) {
       reverts.checkRecords(finalSessions, history.faults());

@@ -15,6 +15,15 @@ final class OutcomeChecker {
           operation.isOk() || isTransientFailure || isExpectedRefusal(operation),
           () -> "a valid request failed with " + operation.error(),
           operation);
+      if (areFaultsKnown && operation.kind() == Call.Kind.QUERY) {
+        findings.check(
+            Guarantee.PAGING,
+            !operation.error().equals("cursor_expired")
+                || history.listFaults(Fault.Effect.NODE_FAULT, operation.site()).stream()
+                    .anyMatch(fault -> fault.overlaps(operation)),
+            () -> "a query's cursor expired without a fault in its site",
+            operation);
+      }
       if (isCovered(operation, Fault.Effect.AWAITING_SYNC, history)) {
         findings.check(
             Guarantee.FIRST_SYNC,

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 
@@ -20,6 +23,10 @@ final class SnapshotWorkload {
   private static final Duration READ_DELAY = Duration.ofMillis(200);
   private static final int LEASE_SECONDS = 10;
 
+  /** A read that found a snapshot expired within its lease, and the time of its opening. */
+  private record Expiry(int site, long openMicros, long endMicros) {}
+
+  private final Queue<Expiry> expiries = new ConcurrentLinkedQueue<>();
   private final HttpTransport http;
   private final Recorder recorder;
   private final Findings findings;
@@ -42,6 +49,7 @@ final class SnapshotWorkload {
     String marker = session.createUniqueValue();
     String key = session.drawElement(KEYS);
     Reply opened;
+    long openMicros = recorder.getMicros();
     // No fault may lose the site's writes between these two calls.
     Lock gate = recorder.getGate(site).readLock();
     gate.lock();
@@ -56,15 +64,26 @@ final class SnapshotWorkload {
       gate.unlock();
     }
     if (opened.isOk()) {
-      checkReport(session, opened.getText("/snapshot"), marker);
+      checkReport(session, new Reader(session, opened.getText("/snapshot"), openMicros), marker);
       http.closeSnapshot(site, opened.getText("/snapshot"));
     }
     Thread.sleep(READ_DELAY);
   }
 
-  private void checkReport(CheckSession session, String snapshot, String marker)
+  /** Requires a node fault for each expiry. {@code history} must have all such faults. */
+  void checkExpiries(History history) {
+    for (Expiry expiry : expiries) {
+      findings.check(
+          Guarantee.SNAPSHOTS,
+          history.listFaults(Fault.Effect.NODE_FAULT, expiry.site()).stream()
+              .anyMatch(fault -> fault.overlaps(expiry.openMicros(), expiry.endMicros())),
+          () -> "a snapshot ended within its lease, without a fault: " + expiry);
+    }
+  }
+
+  private void checkReport(CheckSession session, Reader reader, String marker)
       throws InterruptedException {
-    Reply scan = moveAndRead(session, snapshot, Call.of(Call.Kind.SCAN, Table.REPORTS, ""));
+    Reply scan = reader.moveAndRead(Call.of(Call.Kind.SCAN, Table.REPORTS, ""));
     if (!scan.isOk()) {
       return;
     }
@@ -80,9 +99,7 @@ final class SnapshotWorkload {
       long expectedCount =
           records.stream().filter(fields -> fields.path("region").asText().equals(region)).count();
       Reply count =
-          moveAndRead(
-              session,
-              snapshot,
+          reader.moveAndRead(
               Call.of(Call.Kind.COUNT, Table.REPORTS, INDEX).with("/where/region", region));
       findings.check(
           Guarantee.SNAPSHOTS,
@@ -92,8 +109,7 @@ final class SnapshotWorkload {
                   .formatted(session.getSite(), count, region, expectedCount));
     }
     Reply again =
-        moveAndRead(
-            session, snapshot, Call.of(Call.Kind.MULTI_GET, Table.REPORTS, "").with("/keys", KEYS));
+        reader.moveAndRead(Call.of(Call.Kind.MULTI_GET, Table.REPORTS, "").with("/keys", KEYS));
     findings.check(
         Guarantee.SNAPSHOTS,
         !again.isOk() || Set.copyOf(again.body().findValues("fields")).equals(Set.copyOf(records)),
@@ -102,12 +118,36 @@ final class SnapshotWorkload {
                 .formatted(session.getSite(), scan, again));
   }
 
-  private Reply moveAndRead(CheckSession session, String snapshot, Call read)
-      throws InterruptedException {
-    session.sendGated(
-        Call.of(Call.Kind.UPDATE, Table.REPORTS, session.drawElement(KEYS))
-            .with("/set/region", session.drawElement(REGIONS)));
-    Thread.sleep(READ_DELAY);
-    return http.readSnapshot(session.getSite(), read, snapshot);
+  private final class Reader {
+    final CheckSession session;
+    final String snapshot;
+    final long openMicros;
+
+    /** The start of the last request that has certainly extended the lease. */
+    long renewalMicros;
+
+    Reader(CheckSession session, String snapshot, long openMicros) {
+      this.session = session;
+      this.snapshot = snapshot;
+      this.openMicros = openMicros;
+      renewalMicros = openMicros;
+    }
+
+    Reply moveAndRead(Call read) throws InterruptedException {
+      session.sendGated(
+          Call.of(Call.Kind.UPDATE, Table.REPORTS, session.drawElement(KEYS))
+              .with("/set/region", session.drawElement(REGIONS)));
+      Thread.sleep(READ_DELAY);
+      long startMicros = recorder.getMicros();
+      Reply reply = http.readSnapshot(session.getSite(), read, snapshot);
+      long endMicros = recorder.getMicros();
+      boolean isWithinLease = endMicros - renewalMicros < TimeUnit.SECONDS.toMicros(LEASE_SECONDS);
+      if (isWithinLease && reply.isOk()) {
+        renewalMicros = startMicros;
+      } else if (isWithinLease && reply.error().equals("snapshot_expired")) {
+        expiries.add(new Expiry(session.getSite(), openMicros, endMicros));
+      }
+      return reply;
+    }
   }
 }
