@@ -20,7 +20,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 - No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
-- `curie check` cannot detect a needless `cursor_expired`, and neither it nor the simulator sends `omit_context`.
+- Neither `curie check` nor the simulator sends `omit_context`.
 - The simulator has no value files, so its disk images of earlier releases [missed a bug](bugs/old-row-read-as-escape.md) that halted upgraded nodes. No RocksDB fixture holds a record that a catch-up created.
 - No test runs the faults `site_failover` and `site_drain` of `curie check`.
 - `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
@@ -51,7 +51,7 @@ None of these has been reproduced with a control, and none has a test.
 ### Disks, memory and replication
 
 - A damaged shard still halts if a write, a request or a compaction needs its bad block, and one whose store does not open votes only after its refill. Two nodes with lasting bad log sectors wait for each other if the third lacks those entries. A damaged shard of a one-node site never collects garbage.
-- A snapshot that opens just after an erasure delays its purge for as long as it lasts. One load under faults ended with two disks of 900 MiB full for over 3 minutes; the cause is unknown.
+- One load under faults ended with two disks of 900 MiB full for over 3 minutes; the cause is unknown.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
 - A catch-up that is kept for a lost source can keep a relay running, and delay a purge on a shard that leads nothing.
 - A revert's plan excludes the other long reads of a small shard.

@@ -9,3 +9,10 @@
 - **Cost:** `as_of` can fall. Until an old incarnation is retired, each new coordinator needs to hear all sites once before that site's `as_of` advances.
 - **Limits:** writes that only the destroyed disks or a salvage hold do not hold `as_of` back. While a clock is fast, `as_of` is the time of the admission.
 - **Test:** `AsOfTest`.
+
+## Why the limits have no fix
+
+- **Two fast clocks.** Take one run with correct clocks, and the same run an hour earlier with all clocks an hour fast. Every node sees the same readings and messages, so it gives the same answers.
+  Only a time source outside the cluster could tell the runs apart. `as_of` is therefore defined by the sites' own clocks.
+- **A salvage.** Take one run in which a site's disks are destroyed, and one in which its unreplicated writes are first salvaged to a directory during a cut. The other sites and the empty successor see the same messages until `rejoin`,
+  which may come at any time, even after the retirement. A time that is safe in the second run never advances in the first, so every retention job would stop for good after a site's loss.
