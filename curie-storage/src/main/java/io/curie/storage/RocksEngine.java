@@ -326,14 +326,7 @@ final class RocksEngine implements Engine {
   @Override
   public void awaitValueFileDeletion(long retirementVersion, Runnable onDeleted) {
     long version = Math.min(retirementVersion, retiredVersion);
-    RocksTask wait =
-        () -> {
-          while (valueFiles.hasFileRetiredBefore(version)) {
-            Thread.sleep(DELETION_POLL_INTERVAL);
-            valueFiles.deleteUnusedFiles();
-          }
-          FileSync.syncPath(valueFiles.getDirectory());
-        };
+    RocksTask wait = () -> valueFiles.awaitDeletion(version, DELETION_POLL_INTERVAL);
     runInBackground(waitExecutor, "delete the retired value files", wait, onDeleted);
   }
 

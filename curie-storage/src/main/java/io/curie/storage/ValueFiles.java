@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -148,8 +149,14 @@ final class ValueFiles implements Closeable {
     return version.get();
   }
 
-  boolean hasFileRetiredBefore(long maxVersion) {
-    return statesByNumber.values().stream().anyMatch(state -> state.retiredVersion < maxVersion);
+  /** Blocks until the files that were retired before {@code maxVersion} are durably deleted. */
+  void awaitDeletion(long maxVersion, Duration pollInterval)
+      throws IOException, InterruptedException {
+    while (statesByNumber.values().stream().anyMatch(state -> state.retiredVersion < maxVersion)) {
+      Thread.sleep(pollInterval);
+      deleteUnusedFiles();
+    }
+    FileSync.syncPath(directory);
   }
 
   boolean retainsManyRetiredFiles() {
