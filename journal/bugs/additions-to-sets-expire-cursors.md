@@ -7,5 +7,5 @@
   and excludes a key that had any matching term before the page. A search for a present posting whose record the page would read anyway does not count toward the limit.
 - **Failed attempt:** skipping by flags first lost 9% of the keys of a random test. A sorted run kept only the newest removal of each term and key, whose flags were those of a later version. It now keeps one for each value of the flags.
 - **What remains:** with a range on the set, a removed posting between the cursor and the page's end can still need a search that counts.
-- **Checkers:** the simulator and `curie check` accepted every expiry. Both now require a fault in the cursor's site.
+- **Checkers:** the simulator and `curie check` accepted every expiry. Both now require a fault in the cursor's site, except where a simulation has drawn a term history of under 16 KiB, which its workload can overflow.
 - **Tests:** `OldCursorTest`. Its `cursorExpiresAfterManyAdditionsToSets` asserted the bug, and is deleted.

@@ -24,6 +24,9 @@ final class QueryChecker {
   /** A query misses no change older than this. */
   private static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** The workload can overflow a smaller term history during one query. */
+  private static final long MIN_LASTING_HISTORY_BYTES = 16 << 10;
+
   /** One value of an indexed field. */
   private record Term(String index, FieldPath field, Value value) {
     Where toWhere() {
@@ -152,6 +155,7 @@ final class QueryChecker {
             if (response instanceof Response.QueryPage page) {
               receivePage(page);
             } else if (((Response.Failure) response).code() == ErrorCode.CURSOR_EXPIRED
+                && client.getTermHistoryBytes() >= MIN_LASTING_HISTORY_BYTES
                 && client.hasKeptAllNodesSince(read.startNanos())) {
               throw new Violation(
                   "index",

@@ -72,6 +72,11 @@ final class SiteClient {
         && !incarnation.hasStoppedNodeSince(startNanos - RECOVERY_TIME.toNanos());
   }
 
+  /** Returns the size of the former terms that each index keeps in each partition. */
+  long getTermHistoryBytes() {
+    return cluster.getTuning(site).getTermHistoryBytes(cluster.getSettings().partitionCount());
+  }
+
   private void checkFailure(
       Request request,
       Response.Failure failure,

@@ -134,6 +134,42 @@ final class IndexReplacementTest {
     assertThat(((Response.QueryPage) queryPage(node, null)).keys()).containsExactly(FIRST_BY_ONSET);
   }
 
+  @Test
+  void cursorOfAFormerDefinitionOutlastsRestarts() {
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    byte[] cursor = ((Response.QueryPage) queryPage(nodes.getFirst(), null)).cursor();
+    defineIndex("area", "onset");
+    sites.runSeconds(35); // A restart from an earlier checkpoint would see the switch again.
+
+    for (SimulatedNode node : nodes) {
+      node.crash();
+      node.start();
+      sites.runSeconds(5);
+      assertThat(queryPage(node, cursor))
+          .isInstanceOfSatisfying(
+              Response.QueryPage.class, page -> assertThat(page.keys()).containsExactly("k1"));
+    }
+  }
+
+  @Test
+  void cursorExpiresAtANodeThatAloneRetainsItsDefinition() {
+    SimulatedNode node = sites.cluster.getNodes(0).getFirst();
+    byte[] cursor = ((Response.QueryPage) queryPage(node, null)).cursor();
+    defineIndex("area", "onset");
+    sites.runSeconds(35);
+    node.crash();
+    sites.runSeconds(40);
+    node.start();
+
+    for (int count = 0; count < 80; count++) {
+      sites.runSeconds(1);
+      if (node.acceptsRequests() && queryPage(node, cursor) instanceof Response.Failure failure) {
+        assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+      }
+    }
+    assertThat(queryPage(node, cursor)).isInstanceOf(Response.Failure.class);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cursorOfAFormerDefinitionExpires(boolean isDropped) {

@@ -180,9 +180,7 @@ public final class HistoryCheck {
 
     History history = recorder.toHistory();
     rollbacks.checkStatuses(history.faults(), findings);
-    if (cluster != null) {
-      snapshots.checkExpiries(history);
-    }
+    snapshots.checkExpiries(history, cluster != null);
     audits.checkHistories(finalSessions, history.faults(), findings);
     if (options.sendsReverts()) {
       reverts.checkRecords(finalSessions, history.faults());
@@ -198,13 +196,7 @@ public final class HistoryCheck {
         findings);
     return new CheckReport(
         options.seed(),
-        history.operations().stream()
-            .filter(operation -> !operation.isFinal())
-            .collect(
-                Collectors.groupingBy(
-                    operation -> operation.isOk() ? "ok" : operation.error(),
-                    TreeMap::new,
-                    Collectors.counting())),
+        countOutcomes(history),
         convergenceSeconds,
         faultScheduler == null ? List.of() : faultScheduler.listFailovers(),
         findings.listVerdicts());
@@ -224,6 +216,16 @@ public final class HistoryCheck {
         Guarantee.CHANGE_FEED,
         Polling.pollUntil(FEED_TIMEOUT, Objects.requireNonNull(movingFeed)::readFinalPages),
         () -> "the feed that moves between sites does not end");
+  }
+
+  private static TreeMap<String, Long> countOutcomes(History history) {
+    return history.operations().stream()
+        .filter(operation -> !operation.isFinal())
+        .collect(
+            Collectors.groupingBy(
+                operation -> operation.isOk() ? "ok" : operation.error(),
+                TreeMap::new,
+                Collectors.counting()));
   }
 
   private void sampleStatus(CheckSession session) throws InterruptedException {

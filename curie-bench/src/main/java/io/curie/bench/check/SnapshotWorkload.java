@@ -70,8 +70,11 @@ final class SnapshotWorkload {
     Thread.sleep(READ_DELAY);
   }
 
-  /** Requires a node fault for each expiry. {@code history} must have all such faults. */
-  void checkExpiries(History history) {
+  /** Requires a node fault for each expiry, if {@code history} has all such faults. */
+  void checkExpiries(History history, boolean areFaultsKnown) {
+    if (!areFaultsKnown) {
+      return;
+    }
     for (Expiry expiry : expiries) {
       findings.check(
           Guarantee.SNAPSHOTS,

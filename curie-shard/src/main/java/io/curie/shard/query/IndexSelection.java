@@ -45,6 +45,7 @@ public record IndexSelection(
                 .filter(predecessor -> queries.hasCursorOf(predecessor, request))
                 .findFirst()
                 .orElse(null),
+        request.cursor() != null,
         (selected, onResponse) -> queries.query(selected, request, allowsStaleness, onResponse),
         callback);
   }
@@ -52,12 +53,14 @@ public record IndexSelection(
   public void count(Request.Count request, boolean allowsStaleness, Consumer<Response> callback) {
     execute(
         servingPredecessor,
+        /* hasCursor= */ false,
         (selected, onResponse) -> queries.count(selected, request, allowsStaleness, onResponse),
         callback);
   }
 
   private void execute(
       @Nullable IndexDefinition predecessor,
+      boolean hasCursor,
       BiConsumer<IndexDefinition, Consumer<Response>> operation,
       Consumer<Response> callback) {
     if (predecessor == null
@@ -72,7 +75,9 @@ public record IndexSelection(
           boolean isDropped =
               response instanceof Response.Failure failure
                   && failure.code() == ErrorCode.INDEX_BUILDING;
-          if (!isDropped || !tryStart(() -> operation.accept(index, callback))) {
+          if (isDropped && hasCursor) {
+            callback.accept(QueryService.INDEX_REPLACED);
+          } else if (!isDropped || !tryStart(() -> operation.accept(index, callback))) {
             callback.accept(response);
           }
         };

@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  * CurieException} for an invalid request, before they start anything.
  */
 public final class QueryService {
+  static final Response.Failure INDEX_REPLACED =
+      new Response.Failure(
+          ErrorCode.CURSOR_EXPIRED, "the index was replaced; start again without a cursor");
+
   private interface ResponseFactory {
     Response create(PageRead.Result page, byte @Nullable [] cursor);
   }
@@ -86,8 +90,7 @@ public final class QueryService {
     if (token != null
         && tokens.findPayload(getQueryScope(index, request), token) != null
         && !hasCursorOf(index, request)) {
-      throw new CurieException(
-          ErrorCode.CURSOR_EXPIRED, "the index was replaced; start again without a cursor");
+      throw INDEX_REPLACED.toException();
     }
     request.where().resolve(index.fields());
     Bound bound = selectBound(allowsStaleness);

@@ -51,6 +51,7 @@ public final class ReplacedIndexes {
   private BiConsumer<IndexDefinition, Runnable> switchWriter = (_, onDone) -> onDone.run();
   private Duration pollInterval = MIN_POLL_INTERVAL;
   private boolean isPolling;
+  private boolean hasDefinitions;
 
   ReplacedIndexes(SiteClient siteClient, IndexStore indexes, Runnable onChanged) {
     this.siteClient = siteClient;
@@ -126,7 +127,8 @@ public final class ReplacedIndexes {
       }
     }
     // A shard can also learn of a replacement and of its switch at once.
-    for (IndexDefinition former : definitions) {
+    // After a restart, the store has what the previous process has served or retained.
+    for (IndexDefinition former : hasDefinitions ? definitions : indexes.getDefinitions()) {
       IndexDefinition served = predecessorsBySuccessor.getOrDefault(former, former);
       if (!latest.contains(served)
           && !predecessors.containsValue(served)
@@ -149,6 +151,7 @@ public final class ReplacedIndexes {
       pollInterval = MIN_POLL_INTERVAL;
     }
     definitions = latest;
+    hasDefinitions = true;
     predecessorsBySuccessor = predecessors;
   }
 
