@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -218,7 +219,7 @@ public final class HistoryCheck {
         () -> "the feed that moves between sites does not end");
   }
 
-  private static TreeMap<String, Long> countOutcomes(History history) {
+  private static SortedMap<String, Long> countOutcomes(History history) {
     return history.operations().stream()
         .filter(operation -> !operation.isFinal())
         .collect(
