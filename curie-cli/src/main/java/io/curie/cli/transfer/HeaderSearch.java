@@ -142,6 +142,9 @@ final class HeaderSearch {
       }
       if (names.isEmpty()) {
         checkTitleRows(lines, header);
+        if (!isDeclared) {
+          checkHeaderForm(lines, header);
+        }
       }
       checkRecordsAbove(lines, header, findKeyIndex(header, rules));
       int[] cellCounts =
@@ -262,6 +265,41 @@ final class HeaderSearch {
             "the header may be in line %d or %d; name its line with --header-row"
                 .formatted(line.number(), header.number()));
       }
+    }
+  }
+
+  /**
+   * Titles are words. So a header with a digit may be a record if it has the records' form, or a
+   * title row if the next line has a word wherever it and all later lines have digits.
+   */
+  private static void checkHeaderForm(List<Line> lines, Line header) {
+    String form = describeForm(header);
+    List<Line> records = listRecords(lines, header);
+    if (!form.contains("0") || records.size() < 2) {
+      return;
+    }
+    boolean skipsLines =
+        lines.stream()
+            .anyMatch(line -> line.number() < header.number() && line.countFilledCells() > 0);
+    boolean mayBeRecord =
+        skipsLines
+            && records.stream().allMatch(record -> describeForm(record).equals(form))
+            && header.cells().stream()
+                .map(SummaryRows::getForm)
+                .toList()
+                .equals(records.getFirst().cells().stream().map(SummaryRows::getForm).toList());
+    boolean mayBeTitle =
+        describeForm(records.getFirst()).equals("a".repeat(form.length()))
+            && 2
+                    * header.cells().stream()
+                        .filter(cell -> SummaryRows.getForm(cell).matches("[^a]+"))
+                        .count()
+                >= form.length()
+            && records.stream().skip(1).allMatch(record -> describeForm(record).contains("0"));
+    if (mayBeRecord || mayBeTitle) {
+      throw new IllegalArgumentException(
+          "the header may be in line %d or %s; name its line with --header-row, and the separator with --separator"
+              .formatted(header.number(), mayBeTitle ? records.getFirst().number() : "above it"));
     }
   }
 

@@ -91,6 +91,33 @@ final class AmbiguousLayoutTest {
         .startsWith("{");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          coding~loinc.org|8004-1~loinc.org|7222-1~loinc.org|4291-1 => 1
+          Report date,2026-03-01~name,age~Anna,31~Bo,2~Li,88        => 2
+          """)
+  void narrowFileWithTwoPossibleHeadersNeedsTheOptions(String lines, String headerRow)
+      throws IOException {
+    byte[] bytes = lines.replace('~', '\n').getBytes(UTF_8);
+
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, "--generate-keys", "m-"))
+        .hasMessageContaining("--header-row");
+    assertThat(
+            readRows(
+                Format.CSV,
+                bytes,
+                "--generate-keys",
+                "m-",
+                "--header-row",
+                headerRow,
+                "--separator",
+                ","))
+        .hasSize(3);
+  }
+
   @Test
   void fileOfRejectedRowsIgnoresTheDeclaredSeparator() throws IOException {
     byte[] bytes = "\"_error\",\"key\",\"a\"\n\"line 2\",\"k\",\"1\"\n".getBytes(UTF_8);
