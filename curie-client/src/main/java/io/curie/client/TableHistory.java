@@ -1,5 +1,7 @@
 package io.curie.client;
 
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.ReadHistory;
@@ -61,14 +63,29 @@ public final class TableHistory {
    * Undoes the writes of {@code job}, and passes the result for each record to {@code listener}.
    *
    * @return the number of records that failed; repeat the call unless that is 0
+   * @throws CurieException with {@code outcome_unknown} if a page after the first fails
    */
   public long revertJob(String job, Consumer<RevertResult> listener) {
     long failureCount = 0;
-    for (RevertResult result : createRevert(job, /* isDryRun= */ false)) {
-      failureCount += result.failure() == null ? 0 : 1;
-      listener.accept(result);
+    Pages<RevertResult> pages = createRevert(job, /* isDryRun= */ false);
+    Pages.Page<RevertResult> page = pages.fetchPage(null);
+    while (true) {
+      for (RevertResult result : page.items()) {
+        failureCount += result.failure() == null ? 0 : 1;
+        listener.accept(result);
+      }
+      if (page.cursor() == null) {
+        return failureCount;
+      }
+      try {
+        page = pages.fetchPage(page.cursor());
+      } catch (CurieException e) {
+        throw new CurieException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "a part of the job is reverted; %s: %s"
+                .formatted(e.getCode().getWireName(), e.getMessage()));
+      }
     }
-    return failureCount;
   }
 
   private Pages<RevertResult> createRevert(String job, boolean isDryRun) {

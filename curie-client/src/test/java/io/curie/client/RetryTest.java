@@ -7,6 +7,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertPage;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.io.IOException;
@@ -104,6 +105,14 @@ final class RetryTest {
         .isEqualTo(expected);
     assertThat(site.exchanges).hasSameSizeAs(responses);
     assertOneIdempotencyKey();
+  }
+
+  @Test
+  void failureOfALaterPageOfARevertDoesNotDenyTheEarlierPages() {
+    respondInOrder(List.of(new RevertPage(List.of(), new byte[] {1}), parseResult("FORBIDDEN")));
+
+    ClientAssertions.assertFails(
+        ErrorCode.OUTCOME_UNKNOWN, () -> table.getHistory().revertJob("job", result -> {}));
   }
 
   @Test
