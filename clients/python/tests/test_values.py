@@ -85,20 +85,7 @@ def test_edited_array_of_objects_keeps_its_other_numbers(cluster, cases):
     assert labs == [{"value": 2}, {"value": third, "unit": "g"}]
 
 
-@pytest.mark.parametrize(
-    "parse_input",
-    [
-        decimal.Decimal,
-        pytest.param(
-            float,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a site takes the nearest float of the read number for an edit",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("parse_input", [decimal.Decimal, float])
 def test_web_form_keeps_an_unedited_number(cases, parse_input):
     cases.update("k", Update(set={"dose": decimal.Decimal(1) / 3}))
     record = cases.get("k")

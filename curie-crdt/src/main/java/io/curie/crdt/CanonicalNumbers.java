@@ -16,16 +16,28 @@ final class CanonicalNumbers {
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
+  /** A double keeps every number of at most this many significant digits. */
+  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+
+  /** What a form can do to a value that its user has not touched. */
+  enum Conversion {
+    NONE,
+    /** Each "" inside an array becomes null. */
+    EMPTY_STRINGS_TO_NULL,
+    /** Each number becomes the nearest double, in its shortest spelling. */
+    NUMBERS_TO_DOUBLE
+  }
+
   private final ByteReader reader;
   private final ByteWriter output = new ByteWriter(0);
 
   /** The end of the input that {@link #output} covers. */
   private int copiedOffset;
 
-  private final boolean replacesEmptyStrings;
+  private final Conversion conversion;
 
-  private CanonicalNumbers(ByteReader reader, int keyOffset, boolean replacesEmptyStrings) {
-    this.replacesEmptyStrings = replacesEmptyStrings;
+  private CanonicalNumbers(ByteReader reader, int keyOffset, Conversion conversion) {
+    this.conversion = conversion;
     this.reader = reader;
     copiedOffset = keyOffset;
   }
@@ -33,11 +45,9 @@ final class CanonicalNumbers {
   /**
    * Returns the key and value of the register in {@code bytes} with canonical numbers, or null if
    * that changes nothing.
-   *
-   * @param replacesEmptyStrings whether each "" inside an array becomes null as well
    */
   static byte @Nullable [] rewriteRegister(
-      byte[] bytes, int keyOffset, int valueOffset, int endOffset, boolean replacesEmptyStrings) {
+      byte[] bytes, int keyOffset, int valueOffset, int endOffset, Conversion conversion) {
     if (valueOffset == endOffset) {
       throw new MalformedDataException("register has no value");
     }
@@ -49,7 +59,7 @@ final class CanonicalNumbers {
         new CanonicalNumbers(
             new ByteReader(bytes, valueOffset + 1, endOffset - valueOffset - 1),
             keyOffset,
-            replacesEmptyStrings);
+            conversion);
     numbers.rewriteValue(tag);
     if (numbers.copiedOffset == keyOffset) {
       return null;
@@ -81,7 +91,7 @@ final class CanonicalNumbers {
     int tagOffset = reader.position() - 1;
     int length = reader.readVarInt();
     reader.skip(length);
-    if (length == 0 && replacesEmptyStrings) {
+    if (length == 0 && conversion == Conversion.EMPTY_STRINGS_TO_NULL) {
       copyUntil(tagOffset);
       output.writeByte(ValueCodec.NULL);
       copiedOffset = reader.position();
@@ -91,10 +101,16 @@ final class CanonicalNumbers {
   private void rewriteNumber() {
     int startOffset = reader.position();
     String text = reader.readString();
-    if (isShortInteger(text)) {
+    boolean mayBeRounded =
+        conversion == Conversion.NUMBERS_TO_DOUBLE && text.length() > MAX_EXACT_DOUBLE_DIGITS;
+    if (isShortInteger(text) && !mayBeRounded) {
       return;
     }
-    BigDecimal number = new Value.NumberValue(text).toBigDecimal().stripTrailingZeros();
+    BigDecimal number = new Value.NumberValue(text).toBigDecimal();
+    if (mayBeRounded && Double.isFinite(number.doubleValue())) {
+      number = BigDecimal.valueOf(number.doubleValue());
+    }
+    number = number.stripTrailingZeros();
     String canonical =
         Math.abs(number.scale()) <= MAX_PLAIN_SCALE ? number.toPlainString() : number.toString();
     if (!canonical.equals(text)) {

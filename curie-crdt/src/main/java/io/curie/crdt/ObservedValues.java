@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import static io.curie.crdt.ContentDigest.hashBytes;
 
+import io.curie.crdt.CanonicalNumbers.Conversion;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ValueCodec;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * tell a stale input of a form from one that the user changed. Not thread-safe.
  *
  * <p>There is one fingerprint for each register with its value, another if it has a number that is
- * not {@linkplain CanonicalNumbers canonical}, another if it is an array with an empty string, and
- * one for each set element, the type of each field, the content summary of each map and set, and
- * each field in conflict. Before format version 3, only resolved registers had a fingerprint of
- * their type.
+ * not {@linkplain CanonicalNumbers canonical}, another if a double would round it, another if it is
+ * an array with an empty string, and one for each set element, the type of each field, the content
+ * summary of each map and set, and each field in conflict. Before format version 3, only resolved
+ * registers had a fingerprint of their type.
  *
  * <pre>
  * observed values = boolean(has all elements) bytes(long*)
@@ -106,15 +107,15 @@ final class ObservedValues {
 
   /** Like {@link #containsEquivalentRegister}, but "" also equals null inside the array. */
   boolean containsArrayIgnoringBlanks(Entry register) {
-    long hash = hashCanonicalRegister(register, /* replacesEmptyStrings= */ true);
+    long hash = hashCanonicalRegister(register, Conversion.EMPTY_STRINGS_TO_NULL);
     return contains(hash) || contains(Summary.mixBits(hash)) || contains(hashContent(hash, BLANKS));
   }
 
   private static long hashCanonicalRegister(Entry register) {
-    return hashCanonicalRegister(register, /* replacesEmptyStrings= */ false);
+    return hashCanonicalRegister(register, Conversion.NONE);
   }
 
-  private static long hashCanonicalRegister(Entry register, boolean replacesEmptyStrings) {
+  private static long hashCanonicalRegister(Entry register, Conversion conversion) {
     int offset = register.offset();
     byte[] canonical =
         CanonicalNumbers.rewriteRegister(
@@ -122,7 +123,7 @@ final class ObservedValues {
             offset,
             offset + register.keyLength(),
             offset + register.getLength(),
-            replacesEmptyStrings);
+            conversion);
     return canonical == null ? hashRegister(register) : hashBytes(canonical, 0, canonical.length);
   }
 
@@ -408,14 +409,22 @@ final class ObservedValues {
       output.writeLong(hashContent(hashBytes(bytes, offset, keyLength - 1), REGISTER_PATH));
       byte[] canonical =
           CanonicalNumbers.rewriteRegister(
-              bytes, offset, offset + keyLength, endOffset, /* replacesEmptyStrings= */ false);
+              bytes, offset, offset + keyLength, endOffset, Conversion.NONE);
       if (canonical != null) {
         output.writeLong(Summary.mixBits(hashBytes(canonical, 0, canonical.length)));
+      }
+      if (!rules.isBeforeVersion5()) {
+        byte[] rounded =
+            CanonicalNumbers.rewriteRegister(
+                bytes, offset, offset + keyLength, endOffset, Conversion.NUMBERS_TO_DOUBLE);
+        if (rounded != null && !Arrays.equals(rounded, canonical)) {
+          output.writeLong(Summary.mixBits(hashBytes(rounded, 0, rounded.length)));
+        }
       }
       if (bytes[offset + keyLength] == ValueCodec.ARRAY) {
         byte[] withNulls =
             CanonicalNumbers.rewriteRegister(
-                bytes, offset, offset + keyLength, endOffset, /* replacesEmptyStrings= */ true);
+                bytes, offset, offset + keyLength, endOffset, Conversion.EMPTY_STRINGS_TO_NULL);
         if (withNulls != null && !Arrays.equals(withNulls, canonical)) {
           output.writeLong(hashContent(hashBytes(withNulls, 0, withNulls.length), BLANKS));
         }
