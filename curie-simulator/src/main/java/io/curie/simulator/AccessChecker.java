@@ -46,7 +46,9 @@ final class AccessChecker {
 
   /** Returns {@code wrapper} with the restriction of the {@code callback} that it wraps. */
   static Consumer<Response> wrapCallback(Consumer<Response> callback, Consumer<Response> wrapper) {
-    return restrictCallback(ClientCallback.getRestriction(callback), wrapper);
+    return ClientCallback.getRestriction(callback).isEmpty()
+        ? wrapper
+        : ClientCallback.wrap(callback, wrapper);
   }
 
   void startRead(SiteClient client, String key, RandomSource random) {

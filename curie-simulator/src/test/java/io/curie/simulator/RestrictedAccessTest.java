@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.AdminArguments;
+import io.curie.crdt.Author;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
@@ -28,6 +29,7 @@ import io.curie.runtime.Tuning;
 import io.curie.shard.catalog.AccessRules;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
+import io.curie.shard.rpc.ClientCallback;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -501,6 +503,26 @@ final class RestrictedAccessTest {
     sites.update(0, "k", createCase("south"));
     assertThat(findError(NORTH, write)).isEqualTo(isFirstRestricted ? null : ErrorCode.FORBIDDEN);
     assertThat(sites.get(0, "k").fields().get("visits")).isEqualTo(Value.of(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokensWithEqualRestrictionsShareARefusal(boolean isAtomic) {
+    Update.Builder update = Update.builder().require(Requirement.EXISTS).increment("visits", 1);
+    List<Response> responses = new ArrayList<>();
+    for (String token : List.of("first", "second")) {
+      var author = new Author(token, null, null);
+      sites.cluster.submit(
+          0,
+          createKeyedWrite("k", update, isAtomic),
+          new ClientCallback(responses::add, () -> false, () -> false, NORTH, author));
+      sites.cluster.awaitResponses();
+      sites.update(0, "k", createCase("north"));
+    }
+
+    assertThat(responses.getLast())
+        .isInstanceOf(Response.Failure.class)
+        .isEqualTo(responses.getFirst());
   }
 
   @Test

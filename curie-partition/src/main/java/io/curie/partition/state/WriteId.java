@@ -26,7 +26,7 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
   /** Marks the blocks of hashed keys. No serial number reaches it, whatever its source. */
   private static final long HASHED_BLOCK = 1L << (Long.SIZE - SLOT_BITS);
 
-  /** Marks the block of a named key whose other bits identify a restricted caller. */
+  /** Marks the block of a named key whose other bits are the hash of a restriction. */
   private static final long SCOPED_BLOCK = 1L << 62;
 
   public WriteId(Group group, int slot, long bodyDigest) {
@@ -79,8 +79,8 @@ public record WriteId(Group group, int slot, long bodyDigest, @Nullable WriteId 
   }
 
   /**
-   * Returns the id of a restricted token's write, whose outcomes other callers do not share. A
-   * serial key needs no scope, because its source is secret.
+   * Returns the id of a restricted token's write, whose outcomes only callers with an equal
+   * restriction share. A serial key needs no scope, because its source is secret.
    */
   public WriteId withCallerScope(long callerHash) {
     return isNamed() ? withBlock(SCOPED_BLOCK | (callerHash >>> 2)) : this;

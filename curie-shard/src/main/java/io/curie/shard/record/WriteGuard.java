@@ -1,12 +1,11 @@
 package io.curie.shard.record;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.hash.Hashing;
 import io.curie.crdt.Author;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.Restriction;
 import io.curie.partition.state.WriteId;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
@@ -70,11 +69,13 @@ final class WriteGuard {
 
   /** Keeps a restricted token from the outcomes of other callers' keys, and them from its own. */
   WriteId restrictId(WriteId id) {
-    if (!id.isNamed() || ClientCallback.getRestriction(callback).isEmpty()) {
+    Restriction restriction = ClientCallback.getRestriction(callback);
+    if (!id.isNamed() || restriction.isEmpty()) {
       return id;
     }
-    String caller = ClientCallback.getCallerName(callback);
-    return id.withCallerScope(Hashing.sha256().hashString(caller, UTF_8).asLong());
+    var encoded = new ByteWriter();
+    restriction.encode(encoded);
+    return id.withCallerScope(Hashing.sha256().hashBytes(encoded.toByteArray()).asLong());
   }
 
   long getCatalogEpoch() {

@@ -62,16 +62,6 @@ public record ClientCallback(
         verified.token(), verified.user() == null ? named.user() : verified.user(), named.job());
   }
 
-  /**
-   * Identifies the holder of the request's token across rotations, or the user of its JWT across
-   * changes of groups. The request cannot choose it.
-   */
-  public static String getCallerName(Consumer<?> callback) {
-    Author author =
-        unwrapCallback(callback) instanceof ClientCallback client ? client.author : NO_AUTHOR;
-    return author.user() == null ? "token/" + author.token() : "user/" + author.user();
-  }
-
   /** Any other kind of {@code callback} belongs to the node itself, which has no restriction. */
   public static Restriction getRestriction(Consumer<?> callback) {
     return unwrapCallback(callback) instanceof ClientCallback client
