@@ -60,7 +60,7 @@ None of these has been reproduced with a control, and none has a test.
 
 - A write to another region's erased key gets 410, which shows the erasure. A regional token's delete of an absent key can use up another writer's idempotency key for that record. A bulk continues after its token's revocation once one operation was accepted.
 - No test compares the responses of two clusters that differ only in what a token may not see.
-- Java's `revertJob` reports the failure of a later page as not applied, and Python's drops the earlier results. The three clients share no set of fault scenarios.
+- If a later page fails, Python's `revert_job` drops the earlier results. The three clients share no set of fault scenarios.
 - An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
 
 ## Unexplained failures
