@@ -94,7 +94,7 @@ The dropped commit's history has replaced only its own copy of the values, so it
 
 The rejoin now [finds them by their timestamp](bugs/deleted-batch-record-returns.md) where that works, and lists the other records.
 
-Half of the random rollbacks now aim their image at a commit. The checker still demands that such a batch is whole and counts once, but not that later writes replace it.
+Half of the random rollbacks now aim their image at a commit. The checker demands that such a batch is whole and counts once, and that later writes replace it unless the rejoin [lists its record](bugs/repeated-batch-keeps-removed-increment.md).
 
 ## Cost
 

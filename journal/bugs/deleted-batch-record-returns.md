@@ -5,9 +5,8 @@
 - **Cause.** The rejoin drops the repeated commit and keeps the original, whose dots the deletes had not observed.
 - **Fix.** A repeated commit stores a hash of the key, path and timestamp of each entry that it writes. The rejoin recognizes the original's entries by those hashes, and removes each one whose repetition is gone.
   Only the record's first write after the fork can match, because the batch had locked the key. The hashes cover no value, so an erasure need not remove them.
-- **Still open.** If the original history has incremented a counter again, its total cannot be divided. An event time does not identify one write either. The rejoin keeps those values, lists their records and exits with 1.
-  A record's history can list both commits, and a commit of 0.3.0 has no hashes. So the simulator keeps its exemption `mayBeRecommitted`.
+- **Limits.** Totals with later increments and values with an event time needed [a second fix](repeated-batch-keeps-removed-increment.md). A record's history can list both commits, and a commit of 0.3.0 has no hashes.
   A later write of the original history would be taken for the batch if it had the same millisecond and had replaced all of the batch's values in that record.
 - **Failed attempts.** None. [Three exact mappings](../atomic-batches.md#rollbacks) were rejected earlier.
 - **Cost.** Eight bytes for each field of a repeated commit, and sixteen for a counter.
-- **Tests.** `RepeatedEntriesTest`, `RolledBackBatchTest.removalsAfterTheRepetitionApplyToTheOriginal` and `removedCounterWithLaterIncrementsLosesTheBatch`, which is expected to fail.
+- **Tests.** `RepeatedEntriesTest` and `RolledBackBatchTest.removalsAfterTheRepetitionApplyToTheOriginal`.

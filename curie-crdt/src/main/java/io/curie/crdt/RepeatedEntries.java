@@ -1,120 +1,134 @@
 package io.curie.crdt;
 
 import com.google.common.hash.Hashing;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * The entries of a write that two histories have applied under different dots. A rejoin drops one
- * copy, so what its history has removed must be removed from the kept copy too.
+ * The entries of a write that two histories have applied under different dots. A rejoin drops the
+ * repetition, so what its history has done to them must be done to the original too.
  *
- * <p>The kept copy's dots are unknown. Its entries are recognized by their paths and timestamps.
+ * <p>The original's dots are unknown. It was its record's first write after {@code commonSequence},
+ * because the key was locked. Its entries are recognized by their paths, and by their timestamps or
+ * by a sequence that no later write can have.
  *
- * @param fingerprints the results of {@link #listFingerprints} for the dropped copy
- * @param isDropped selects the dots of the dropped copy
- * @param mayBeKept selects the dots that the kept copy can have
+ * @param fingerprints the results of {@link #listFingerprints} for the repetition
+ * @param droppedDots the dots of the repetition
+ * @param mayBeKept selects the dots that the original can have
+ * @param originalActor the actor of the dots that follow {@code commonSequence} in its history
+ * @param commonSequence the last delta that both histories have
  */
 public record RepeatedEntries(
-    Set<Long> fingerprints, Predicate<Dot> isDropped, Predicate<Dot> mayBeKept) {
-  /** Replaces a total's timestamp, which changes with the next increment of its run. */
-  private static final long ANY_TIMESTAMP = -1;
+    Set<Long> fingerprints,
+    Set<Dot> droppedDots,
+    Predicate<Dot> mayBeKept,
+    int originalActor,
+    long commonSequence) {
+  /** Replaces the timestamp in the fingerprint of a field that the write has incremented. */
+  static final long INCREMENTED = -1;
 
-  /** Returns hashes of the entries whose dot {@code isWritten}. They depend on no value. */
+  /** The same, if no event time has kept the original from continuing an existing run. */
+  static final long CONTINUES_RUN = -2;
+
+  /**
+   * A joined record.
+   *
+   * @param isExact false if it may have a value that the dropped history had removed or replaced
+   */
+  public record Result(CrdtRecord record, boolean isExact) {}
+
+  /**
+   * Returns hashes of the entries whose dot {@code isWritten}. They depend on no value.
+   *
+   * @param skippedCount the number of deltas between the last common one and the repetition
+   */
   public static List<Long> listFingerprints(
-      RecordKey key, CrdtRecord record, Predicate<Dot> isWritten) {
+      RecordKey key, CrdtRecord record, Predicate<Dot> isWritten, long skippedCount) {
     Set<Long> fingerprints = new HashSet<>();
-    for (Entry entry : listValues(record, isWritten)) {
+    List<Entry> entries = record.listStoredEntries();
+    for (Entry entry : selectValues(entries, isWritten)) {
       fingerprints.add(computeFingerprint(key, entry, entry.stamp().timestampMillis()));
-      if (entry.isTotal()) {
-        fingerprints.add(computeFingerprint(key, entry, ANY_TIMESTAMP));
+      if (entry.isTotal() || entry.stamp().hasEventTime()) {
+        long minSequence = entry.getDot().sequence() - skippedCount;
+        fingerprints.add(computeFingerprint(key, entry, encodeMinSequence(minSequence)));
+      }
+      if (isContinuableTotal(entry)) {
+        fingerprints.add(computeFingerprint(key, entry, INCREMENTED));
+        if (Entries.selectPrefix(entries, entry.copyPrefix(entry.pathLength() + 1)).stream()
+            .filter(other -> other.isTotal() && other.getDot().actor() == entry.getDot().actor())
+            .noneMatch(other -> other.stamp().hasLaterEventThan(entry.stamp()))) {
+          fingerprints.add(computeFingerprint(key, entry, CONTINUES_RUN));
+        }
       }
     }
     return fingerprints.stream().sorted().toList();
   }
 
-  /**
-   * Returns {@code target} without the entries of {@code kept}'s copy whose counterparts {@code
-   * dropped} has removed.
-   */
-  public CrdtRecord removeReplacedEntries(
-      RecordKey key, CrdtRecord target, CrdtRecord kept, CrdtRecord dropped) {
-    Set<RemovedEntries.EntryId> ids =
-        listReplacedEntries(key, kept, dropped).stream()
-            .map(RemovedEntries.EntryId::of)
-            .collect(Collectors.toSet());
-    if (ids.isEmpty()) {
-      return target;
+  /** Returns these entries for a kept copy whose dots {@code forks} have renamed. */
+  public RepeatedEntries renameOriginal(List<Fork> forks) {
+    VersionVector sequences = VersionVector.EMPTY.with(originalActor, commonSequence + 1);
+    for (Fork fork : forks) {
+      sequences = fork.rename(sequences);
     }
-    VersionVector frontier = target.getFrontier();
-    List<Entry> remaining =
-        Entries.filter(
-            target.listStoredEntries(), entry -> !ids.contains(RemovedEntries.EntryId.of(entry)));
-    return target.join(
-        frontier, RecordDiff.create(remaining, frontier, VersionVector.EMPTY), frontier);
+    int actor = originalActor;
+    for (int index = 0; index < sequences.size(); index++) {
+      actor = sequences.getCounter(index) > commonSequence ? sequences.getActor(index) : actor;
+    }
+    return new RepeatedEntries(fingerprints, droppedDots, mayBeKept, actor, commonSequence);
   }
 
   /**
-   * Returns whether a value that {@code dropped} has removed may remain in {@code kept}: in a total
-   * with later increments, or under an event time, which other writes can have too.
+   * Applies to the original in {@code joined} what {@code dropped} has done to the repetition.
+   *
+   * @param kept the whole record of the original's history, with the dots of {@code joined}
+   * @param prunedFloors by run id, the floors that the dropped copy has pruned
+   * @param newDot a dot that the cluster lacks, for new entries
+   * @param isNew whether the cluster lacks a dot, so that its entries may still be changed
    */
-  public boolean mayKeepRemovedValue(RecordKey key, CrdtRecord kept, CrdtRecord dropped) {
-    Set<ByteBuffer> liveKeys = collectLiveKeys(dropped);
-    return listValues(removeReplacedEntries(key, kept, kept, dropped), mayBeKept).stream()
-        .filter(entry -> !liveKeys.contains(getCommonKey(entry)))
-        .anyMatch(
-            entry ->
-                hasFingerprint(
-                    key, entry, entry.isTotal() ? ANY_TIMESTAMP : entry.stamp().timestampMillis()));
+  public Result transferChanges(
+      RecordKey key,
+      CrdtRecord joined,
+      RecordDiff kept,
+      CrdtRecord dropped,
+      Map<Long, PrunedFloor> prunedFloors,
+      Dot newDot,
+      Predicate<Dot> isNew) {
+    if (joined.isErased()) {
+      return new Result(joined, true);
+    }
+    return new RepetitionMerge(
+            this, key, kept.getNewEntries(), dropped.listStoredEntries(), prunedFloors)
+        .transferChanges(joined, newDot, isNew);
   }
 
-  /** The keys were locked until the commit, so a matching write after the first is another one. */
-  private List<Entry> listReplacedEntries(RecordKey key, CrdtRecord kept, CrdtRecord dropped) {
-    List<Entry> values = listValues(kept, mayBeKept);
-    long firstSequence =
-        values.stream().mapToLong(entry -> entry.getDot().sequence()).min().orElse(0);
-    List<Entry> copies =
-        Entries.filter(
-            values,
-            entry ->
-                entry.getDot().sequence() == firstSequence
-                    && !entry.stamp().hasEventTime()
-                    && hasFingerprint(key, entry, entry.stamp().timestampMillis()));
-    Set<ByteBuffer> liveKeys = copies.isEmpty() ? Set.of() : collectLiveKeys(dropped);
-    return Entries.filter(copies, entry -> !liveKeys.contains(getCommonKey(entry)));
+  /** Returns whether the repetition has an entry like {@code entry} with {@code property}. */
+  boolean hasFingerprint(RecordKey key, Entry entry, long property) {
+    return fingerprints.contains(computeFingerprint(key, entry, property));
   }
 
-  private Set<ByteBuffer> collectLiveKeys(CrdtRecord dropped) {
-    return listValues(dropped, isDropped).stream()
-        .map(RepeatedEntries::getCommonKey)
-        .collect(Collectors.toSet());
+  /** Returns the property of an entry whose original has at least {@code sequence}. */
+  static long encodeMinSequence(long sequence) {
+    return CONTINUES_RUN - sequence;
   }
 
-  private boolean hasFingerprint(RecordKey key, Entry entry, long timestampMillis) {
-    return fingerprints.contains(computeFingerprint(key, entry, timestampMillis));
-  }
-
-  private static List<Entry> listValues(CrdtRecord record, Predicate<Dot> filter) {
+  static List<Entry> selectValues(List<Entry> entries, Predicate<Dot> filter) {
     return Entries.filter(
-        record.listStoredEntries(),
-        entry -> filter.test(entry.getDot()) && !entry.isFloor() && !entry.isResolution());
+        entries, entry -> filter.test(entry.getDot()) && !entry.isFloor() && !entry.isResolution());
   }
 
-  /** The copies of an increment belong to different runs. */
-  private static ByteBuffer getCommonKey(Entry entry) {
-    return ByteBuffer.wrap(
-        entry.copyPrefix(entry.isTotal() ? entry.pathLength() + 1 : entry.keyLength()));
+  static boolean isContinuableTotal(Entry entry) {
+    return entry.isTotal() && Counters.isContinuable(entry);
   }
 
-  private static long computeFingerprint(RecordKey key, Entry entry, long timestampMillis) {
+  private static long computeFingerprint(RecordKey key, Entry entry, long property) {
     return Hashing.murmur3_128()
         .newHasher()
         .putBytes(key.toBytes())
         .putBytes(entry.bytes(), entry.offset(), entry.pathLength() + 1)
-        .putLong(timestampMillis)
+        .putLong(property)
         .hash()
         .asLong();
   }

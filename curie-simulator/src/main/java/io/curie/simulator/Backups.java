@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,6 +164,11 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
 
   /** Merges {@code salvage} through the rebuilt {@code site}, and retires its incarnation. */
   void rejoin(int site, Salvage salvage) {
+    rejoin(site, salvage, _ -> {});
+  }
+
+  /** As above. {@code inexactKeyListener} gets each key that the command would list. */
+  void rejoin(int site, Salvage salvage, Consumer<RecordKey> inexactKeyListener) {
     int actor = salvage.actor();
     List<Integer> finalActors = waitForAgreement(site, salvage);
     Image current = createBackup(site);
@@ -200,7 +206,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                     false,
                     merge.getHistoryCoverage(
                         salvage.image().partitions().get(partition).missingHistory())),
-                listRows(merge, pairRecords(salvage.image(), current, partition)).stream());
+                listRows(
+                    merge, pairRecords(salvage.image(), current, partition), inexactKeyListener)
+                    .stream());
           });
     }
     waitForAgreement(site, salvage);
@@ -218,9 +226,11 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   }
 
   private static List<Row> listRows(
-      SalvageMerge merge, SalvageMerge.RecordSource<RuntimeException> records) {
+      SalvageMerge merge,
+      SalvageMerge.RecordSource<RuntimeException> records,
+      Consumer<RecordKey> inexactKeyListener) {
     List<Row> rows = new ArrayList<>();
-    merge.writeRows(records, rows::add);
+    merge.writeRows(records, rows::add).forEach(inexactKeyListener);
     return rows;
   }
 

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.crdt.RecordKey;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.partition.state.BatchCommand;
@@ -38,6 +39,9 @@ final class BatchWorkload {
 
   /** The parts of the batches without a result. */
   private final Set<Write> pendingParts = new HashSet<>();
+
+  /** The parts of the batches that ran in the image of a rollback. */
+  private final Set<Write> imageParts = new HashSet<>();
 
   BatchWorkload(SimulatedCluster cluster, History history, Workload workload, RandomSource random) {
     this.cluster = cluster;
@@ -87,7 +91,18 @@ final class BatchWorkload {
   void recordImage(int site) {
     pendingParts.stream()
         .filter(part -> part.site == site && part.wipeCount == cluster.getWipeCount(site))
-        .forEach(part -> part.mayBeRecommitted = true);
+        .forEach(
+            part -> {
+              part.isInImage = true;
+              imageParts.add(part);
+            });
+  }
+
+  /** Records that a rejoin has reported that the record of {@code key} may be inexact. */
+  void recordInexactKey(RecordKey key) {
+    imageParts.stream()
+        .filter(part -> key.equals(RecordKey.of(Schema.TABLE, part.key)))
+        .forEach(part -> part.isReportedInexact = true);
   }
 
   void startBatch(SiteClient client, String firstKey) {

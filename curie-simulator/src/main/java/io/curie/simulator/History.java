@@ -2,6 +2,8 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -327,7 +329,7 @@ final class History {
         throw new Violation("rejected write", write + " appears" + location.get());
       }
       if ((visible.isDeleted(write)
-              && !write.mayBeRecommitted
+              && !write.isReportedInexact
               && key.deletes.stream().noneMatch(delete -> delete.mayBeLost))
           || isErased(key, visible)
           || key.deletes.stream()
@@ -348,7 +350,7 @@ final class History {
 
   private void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
     RecordBody first = key.bodies.putIfAbsent(trace, body);
-    if (first == null || trace.stream().anyMatch(write -> write.mayBeRecommitted)) {
+    if (first == null || trace.stream().anyMatch(write -> write.isReportedInexact)) {
       var ids = new BitSet();
       trace.forEach(write -> ids.set(write.id));
       for (Write write : trace) {
@@ -359,9 +361,23 @@ final class History {
       }
       FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
     } else if (!first.fields().equals(body.fields())
-        || !first.conflicts().equals(body.conflicts())) {
+        || !listConflicts(first, trace).equals(listConflicts(body, trace))) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
     }
+  }
+
+  /** The id of a value depends on its dot, which differs between two commits of one batch. */
+  private static Map<FieldPath, List<RecordBody.Candidate>> listConflicts(
+      RecordBody body, Set<Write> trace) {
+    return trace.stream().noneMatch(write -> write.isInImage)
+        ? body.conflicts()
+        : Maps.transformValues(
+            body.conflicts(),
+            values ->
+                Lists.transform(
+                    values,
+                    each ->
+                        new RecordBody.Candidate(each.value(), each.site(), each.timeMillis())));
   }
 
   /** A record is {@code deleted_concurrently} only for a delete that no keep has observed. */

@@ -175,8 +175,7 @@ final class RecordHistoryChecker {
       }
       // A salvage may hold another attempt of a write that may be lost.
       // The history lists both commits of a batch if the repetition was replicated first.
-      for (Write newer :
-          write.mayBeLost || write.mayBeRecommitted ? List.<Write>of() : newerWrites) {
+      for (Write newer : write.mayBeLost || write.isInImage ? List.<Write>of() : newerWrites) {
         if (newer.equals(write)
             || (write.causes.isDurable(newer)
                 && newer.site == write.site

@@ -85,10 +85,13 @@ final class Write {
   boolean mayBeLost;
 
   /**
-   * Whether its batch ran in the image of a rollback, so that both histories may commit it. A
-   * rejoin keeps one commit, and the other history's later writes become concurrent with that.
+   * Whether its batch ran in the image of a rollback, and a rejoin has listed its record because
+   * later writes may not have replaced it.
    */
-  boolean mayBeRecommitted;
+  boolean isReportedInexact;
+
+  /** Whether its batch ran in the image of a rollback, so that it can have two dots. */
+  boolean isInImage;
 
   /** What a client chooses about a write. */
   record Content(
@@ -177,7 +180,7 @@ final class Write {
 
   /** Returns whether this write certainly observed {@code earlier}. */
   boolean mustObserve(Write earlier) {
-    return !earlier.mayBeRecommitted
+    return !earlier.isReportedInexact
         && (context == null ? causes.isApplied(earlier) : context.trace().contains(earlier));
   }
 

@@ -3,11 +3,14 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.shard.rpc.RequestMessage;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -109,9 +112,6 @@ final class RolledBackBatchTest extends RejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the original's total includes the batch's increment, and cannot be divided",
-      withExceptions = AssertionError.class)
   void removedCounterWithLaterIncrementsLosesTheBatch() {
     SimulatedNode home = script.getLeader(2, script.keys.getFirst());
     home.submit(script.createIncrements(null), _ -> {});
@@ -130,6 +130,130 @@ final class RolledBackBatchTest extends RejoinTestBase {
 
     sites.awaitConvergence();
     assertThat(script.readCounts(0)).containsOnly(10L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void removedCounterLosesTheBatchInTheMiddleOfARun(Sources sources) {
+    script.keys.forEach(key -> increment(2, key, 100));
+
+    rejoinBothHistories(
+        sources,
+        Update.builder().increment("count", 1),
+        /* isBusy= */ true,
+        key -> increment(2, key, 10),
+        key -> sites.update(2, key, Update.builder().unset("count")));
+
+    assertThat(script.readCounts(0)).containsOnly(10L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void removedValueWithAnEventTimeStaysRemoved(Sources sources) {
+    rejoinBothHistories(
+        sources,
+        Update.builder().set("status", "batch").eventTime(Instant.EPOCH.plusSeconds(1000)),
+        /* isBusy= */ false,
+        _ -> {},
+        key -> sites.delete(2, key));
+
+    assertThat(sites.scan(0)).isEmpty();
+  }
+
+  @Test
+  void salvagedFormAfterTheRepetitionCountsTheBatchOnce() {
+    assertFormCountsTheBatchOnce(Sources.BOTH_SALVAGED_ORIGINAL_FIRST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rejoin cannot change the floors inside an entry that the cluster has",
+      withExceptions = AssertionError.class)
+  void replicatedFormAfterTheRepetitionCountsTheBatchOnce() {
+    assertFormCountsTheBatchOnce(Sources.REPETITION_IN_CLUSTER);
+  }
+
+  private void assertFormCountsTheBatchOnce(Sources sources) {
+    script.keys.forEach(key -> increment(2, key, 100));
+
+    rejoinBothHistories(
+        sources,
+        Update.builder().increment("count", 1),
+        /* isBusy= */ true,
+        key -> increment(2, key, 10),
+        key -> {
+          var found = (Response.Found) sites.call(2, new Request.Get(Schema.TABLE, key, null));
+          sites.update(
+              2,
+              key,
+              Update.builder().form(Map.of("count", 500)).context(found.record().context()));
+        });
+
+    assertThat(script.readCounts(0)).containsOnly(510L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows whether the batch or a later write has started the original's run",
+      withExceptions = AssertionError.class)
+  void removedCounterLosesTheBatchThatStartedItInABusyPartition() {
+    script.keys.forEach(key -> sites.update(2, key, Update.builder().set("status", "open")));
+
+    rejoinBothHistories(
+        Sources.REPETITION_IN_CLUSTER,
+        Update.builder().increment("count", 1),
+        /* isBusy= */ true,
+        key -> increment(2, key, 10),
+        key -> sites.update(2, key, Update.builder().unset("count")));
+
+    assertThat(script.readCounts(0)).containsOnly(10L);
+  }
+
+  /**
+   * Runs a batch of {@code update} in the image of site 2, and edits each key in both histories.
+   *
+   * @param isBusy whether other writes come between the image and the original's commits
+   */
+  private void rejoinBothHistories(
+      Sources sources,
+      Update.Builder update,
+      boolean isBusy,
+      Consumer<String> originalEdit,
+      Consumer<String> restoredEdit) {
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    SimulatedNode home = script.getLeader(2, script.keys.getFirst());
+    home.submit(
+        BatchScript.createBatch(
+            null, script.keys.stream().map(key -> BatchScript.createUpdate(key, update)).toList()),
+        _ -> {});
+    script.runUntilPartlyCommitted(2, home.getId());
+    var image = cluster.copySite(2);
+    for (int index = 0; isBusy && index < 40; index++) {
+      cluster.submit(
+          2, BatchScript.createUpdate("other" + index, Update.builder().set("n", 1)), _ -> {});
+    }
+    sites.runSeconds(5);
+    script.keys.forEach(originalEdit);
+    sites.runSeconds(5);
+    cluster.restoreSite(2, image);
+    sites.heal();
+    sites.isolate(1);
+    if (sources != Sources.REPETITION_IN_CLUSTER) {
+      sites.isolate(0);
+    }
+    assertThat(cluster.startNodes()).isTrue();
+    sites.runSeconds(3);
+    script.keys.forEach(restoredEdit);
+    sites.runSeconds(15);
+    Map<Integer, Backups.Salvage> salvages =
+        Map.of(1, backups.createSalvage(1), 2, backups.createSalvage(2));
+    rebuildSites(1, 2);
+    for (int site :
+        sources == Sources.BOTH_SALVAGED_ORIGINAL_FIRST ? List.of(1, 2, 1) : List.of(2, 1, 2)) {
+      backups.rejoin(site, salvages.get(site));
+    }
+    sites.awaitConvergence();
   }
 
   /** The restored site must not commit what the original history has aborted and reported so. */

@@ -370,7 +370,7 @@ public final class BatchTable {
           new RestartedCommit(attempt, actor, restart.sequence(), firstSequence, restartedSequence);
       Update.Builder update = RestartedCommit.RECORDS.setList(Update.builder(), List.of(commit));
       if (!command.isVersion4()) {
-        RestartedCommit.FINGERPRINTS.setList(update, listFingerprints(intent, firstSequence));
+        RestartedCommit.FINGERPRINTS.setList(update, listFingerprints(intent, commit));
       }
       Mutation mutation = Mutation.of(update.build());
       writes.applyChecked(new WriteCommand(restart.commitKey(), mutation, null, attempt), 0);
@@ -378,12 +378,14 @@ public final class BatchTable {
     return result;
   }
 
-  private List<Long> listFingerprints(BatchIntent intent, long firstSequence) {
+  private List<Long> listFingerprints(BatchIntent intent, RestartedCommit commit) {
+    long skippedCount = commit.firstSequence() - commit.commonSequence() - 1;
     Predicate<Dot> isWritten =
-        dot -> dot.actor() == state.getLocalActor() && dot.sequence() >= firstSequence;
+        dot -> dot.actor() == state.getLocalActor() && dot.sequence() >= commit.firstSequence();
     List<Long> fingerprints = new ArrayList<>();
     for (RecordKey key : intent.listKeys()) {
-      fingerprints.addAll(RepeatedEntries.listFingerprints(key, state.getRecord(key), isWritten));
+      fingerprints.addAll(
+          RepeatedEntries.listFingerprints(key, state.getRecord(key), isWritten, skippedCount));
     }
     return fingerprints;
   }

@@ -386,7 +386,10 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public long getRestartSequence() {
-    return writes.getRestartSequence();
+    // The floor of a repeated increment tells a rejoin its amount.
+    long restartedSequence = batches.getRestartedSequence();
+    return Math.max(
+        writes.getRestartSequence(), restartedSequence == 0 ? 0 : restartedSequence + 1);
   }
 
   @Override

@@ -41,6 +41,7 @@ public interface PartitionView {
 
   long getEpochNumber();
 
+  /** Returns the last delta of the last restart, including the batches that it has repeated. */
   long getRestartSequence();
 
   /**

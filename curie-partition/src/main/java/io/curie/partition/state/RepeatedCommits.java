@@ -1,18 +1,22 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.ImmutableSet;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RepeatedEntries;
 import io.curie.crdt.VersionVector;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,21 +26,19 @@ import org.jspecify.annotations.Nullable;
 final class RepeatedCommits {
   /** The commit's dots have {@code dotActor} in this copy. */
   private record Stored(RestartedCommit commit, int dotActor, List<Long> fingerprints) {
-    boolean containsDot(Dot dot) {
-      return dot.actor() == dotActor
-          && dot.sequence() >= commit.firstSequence()
-          && dot.sequence() <= commit.getRecordSequence();
-    }
-
-    RepeatedEntries createEntries() {
+    RepeatedEntries createEntries(int originalActor) {
       Set<Integer> actors =
           IntStream.concat(IntStream.of(commit.actor()), Actor.streamSalvageActors(commit.actor()))
               .boxed()
               .collect(Collectors.toSet());
       return new RepeatedEntries(
           Set.copyOf(fingerprints),
-          this::containsDot,
-          dot -> actors.contains(dot.actor()) && dot.sequence() > commit.commonSequence());
+          LongStream.rangeClosed(commit.firstSequence(), commit.getRecordSequence())
+              .mapToObj(sequence -> new Dot(dotActor, sequence))
+              .collect(ImmutableSet.toImmutableSet()),
+          dot -> actors.contains(dot.actor()) && dot.sequence() > commit.commonSequence(),
+          originalActor,
+          commit.commonSequence());
     }
   }
 
@@ -64,10 +66,15 @@ final class RepeatedCommits {
   /** Selects the dots that this salvage loses, or returns null. Of two repetitions it loses one. */
   @Nullable DroppedCommits selectSalvagedDots(RepeatedCommits cluster) {
     return selectDots(
-        (key, stored) ->
-            cluster.hasAttempt(stored)
-                ? !cluster.commitsByKey.containsKey(key)
-                : hasOriginal(cluster.copy, cluster.copy.getSequences(), stored));
+        (key, stored) -> {
+          if (cluster.commitsByKey.containsKey(key)) {
+            return OptionalInt.empty();
+          }
+          OptionalInt actor = cluster.findCommitActor(stored);
+          return actor.isPresent()
+              ? actor
+              : findOriginalActor(cluster.copy, cluster.copy.getSequences(), stored);
+        });
   }
 
   /**
@@ -79,43 +86,51 @@ final class RepeatedCommits {
       RepeatedCommits salvage, VersionVector mergedSequences) {
     return selectDots(
         (_, stored) ->
-            !salvage.hasAttempt(stored) && hasOriginal(salvage.copy, mergedSequences, stored));
+            salvage.findCommitActor(stored).isPresent()
+                ? OptionalInt.empty()
+                : findOriginalActor(salvage.copy, mergedSequences, stored));
   }
 
-  private @Nullable DroppedCommits selectDots(BiPredicate<RecordKey, Stored> isRepeated) {
-    List<Stored> repeated =
-        commitsByKey.entrySet().stream()
-            .filter(entry -> isRepeated.test(entry.getKey(), entry.getValue()))
-            .map(Map.Entry::getValue)
-            .toList();
-    return repeated.isEmpty()
-        ? null
-        : new DroppedCommits(repeated.stream().map(Stored::createEntries).toList());
+  /** Selects the commits for which {@code keptActorFinder} finds the actor of another one. */
+  private @Nullable DroppedCommits selectDots(
+      BiFunction<RecordKey, Stored, OptionalInt> keptActorFinder) {
+    List<RepeatedEntries> repeated = new ArrayList<>();
+    commitsByKey.forEach(
+        (key, stored) ->
+            keptActorFinder
+                .apply(key, stored)
+                .ifPresent(actor -> repeated.add(stored.createEntries(actor))));
+    return repeated.isEmpty() ? null : new DroppedCommits(repeated);
   }
 
-  private boolean hasAttempt(Stored stored) {
+  /** Returns the actor of this copy's commit of the same attempt as {@code stored}. */
+  private OptionalInt findCommitActor(Stored stored) {
     return commitsByKey.values().stream()
-        .anyMatch(each -> each.commit().attempt().equals(stored.commit().attempt()));
+        .filter(each -> each.commit().attempt().equals(stored.commit().attempt()))
+        .mapToInt(Stored::dotActor)
+        .findFirst();
   }
 
   /**
-   * Returns whether {@code other} has a history that went on without a restart where that of {@code
-   * stored} had its first. Its next delta is in the intent's epoch or a later one, and a copy holds
-   * whole epochs, or else has completed its batches for a salvage.
+   * Returns the actor of a history in {@code other} that went on without a restart where that of
+   * {@code stored} had its first. Its next delta is in the intent's epoch or a later one, and a
+   * copy holds whole epochs, or else has completed its batches for a salvage.
    */
-  private boolean hasOriginal(PartitionMetadata other, VersionVector sequences, Stored stored) {
+  private OptionalInt findOriginalActor(
+      PartitionMetadata other, VersionVector sequences, Stored stored) {
     int actor = stored.commit().actor();
     long commonSequence = stored.commit().commonSequence();
     long commonBranchId = copy.getHistory(actor, stored.dotActor()).findBranchId(commonSequence);
     return IntStream.concat(IntStream.of(actor), Actor.streamSalvageActors(actor))
         .filter(dotActor -> sequences.get(dotActor) > commonSequence)
-        .mapToObj(dotActor -> other.getHistory(actor, dotActor))
-        .anyMatch(
-            history -> {
+        .filter(
+            dotActor -> {
+              BranchHistory history = other.getHistory(actor, dotActor);
               long nextBranchId = history.findBranchId(commonSequence + 1);
               return history.findBranchId(commonSequence) == commonBranchId
                   && (nextBranchId == commonBranchId
                       || !BranchHistory.mayFollowRollback(nextBranchId));
-            });
+            })
+        .findFirst();
   }
 }

@@ -11,6 +11,7 @@ import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.PrunedRemovals;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RepeatedEntries;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
@@ -25,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,14 @@ public record SalvageMerge(
     PartitionMetadata current) {
   /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
   public record SalvageActor(int actor, long committedSequence) {}
+
+  /**
+   * The result for one key.
+   *
+   * @param row null if the salvage changes nothing in the cluster's record
+   * @param isExact see {@link RepeatedEntries.Result}
+   */
+  private record MergedRow(@Nullable Row row, boolean isExact) {}
 
   /** Receives the records of one key in the salvage and in the cluster. One may be empty. */
   public interface RecordVisitor<E extends Exception> {
@@ -165,15 +175,15 @@ public record SalvageMerge(
           while (!archiveRows.isEmpty() && archiveRows.getFirst().key().compareTo(key) < 0) {
             sink.addRow(archiveRows.removeFirst());
           }
+          MergedRow merged = createRow(key, salvaged, existing);
           if (Fork.dropsIncrements(
                   forks, salvaged, existing, current.getSequences(), current.getPrunedFloors())
               || dependsOnUnknownFork(key, salvaged, existing)
-              || mayKeepRemovedValue(key, salvaged, existing)) {
+              || !merged.isExact()) {
             inexactKeys.add(key);
           }
-          Row row = createRow(key, salvaged, existing);
-          if (row != null) {
-            sink.addRow(row);
+          if (merged.row() != null) {
+            sink.addRow(merged.row());
           }
         });
     for (Row row : archiveRows) {
@@ -203,27 +213,23 @@ public record SalvageMerge(
     return rows;
   }
 
-  /** Returns the row of {@code key}, or null if the salvage changes nothing in {@code existing}. */
-  private @Nullable Row createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+  private MergedRow createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
     SalvageActor target =
         BranchHistory.RECORDS.contains(key) ? salvageActors.get(BranchHistory.getActor(key)) : null;
     if (target != null) {
-      return createHistoryRow(target, key, salvaged, existing);
+      return new MergedRow(createHistoryRow(target, key, salvaged, existing), true);
     }
     if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
-      return null;
+      return new MergedRow(null, true);
     }
     CrdtRecord kept = salvaged;
     if (droppedFromSalvage != null) {
       kept = Fork.removeEntries(kept, droppedFromSalvage::containsDot);
     }
-    if (droppedFromCluster != null) {
-      kept = droppedFromCluster.removeReplacedEntries(key, kept, kept, existing);
-    }
     RecordDiff diff = Fork.rename(forks, kept, existing, current.getPrunedFloors());
     if (HistoryRows.isRowKey(key)) {
       // Such a row never changes, and a salvage that lacks it has not removed it.
-      return existing.isEmpty() && !kept.isEmpty() ? new Row(key, diff) : null;
+      return new MergedRow(existing.isEmpty() && !kept.isEmpty() ? new Row(key, diff) : null, true);
     }
     Dot newDot = findAnyNewDot();
     if (newDot != null) {
@@ -243,21 +249,33 @@ public record SalvageMerge(
     if (droppedFromCluster != null) {
       joined = Fork.removeEntries(joined, droppedFromCluster::containsDot);
     }
-    // A write of a replaced suffix may have removed the repetition's entries.
-    if (droppedFromSalvage != null && replacedSuffix == null) {
-      joined = droppedFromSalvage.removeReplacedEntries(key, joined, existing, salvaged);
+    boolean isExact = true;
+    Predicate<Dot> isNew = dot -> !dot.isCoveredBy(current.getSequences());
+    if (droppedFromCluster != null && newDot != null) {
+      for (RepeatedEntries commit : droppedFromCluster.commits()) {
+        RepeatedEntries.Result result =
+            commit
+                .renameOriginal(forks)
+                .transferChanges(
+                    key, joined, diff, existing, current.getPrunedFloors(), newDot, isNew);
+        joined = result.record();
+        isExact &= result.isExact();
+      }
+    }
+    if (droppedFromSalvage != null && newDot != null) {
+      RecordDiff original = existing.diff(VersionVector.EMPTY);
+      for (RepeatedEntries commit : droppedFromSalvage.commits()) {
+        RepeatedEntries.Result result =
+            commit.transferChanges(key, joined, original, salvaged, salvagedFloors, newDot, isNew);
+        // A write of a replaced suffix may have removed the repetition's entries.
+        joined = replacedSuffix == null ? result.record() : joined;
+        isExact &= result.isExact() && joined.equals(result.record());
+      }
     }
     if (mayRemoveExistingEntries()) {
       diff = joined.diff(current.getSequences());
     }
-    return joined.equals(existing) ? null : new Row(key, diff);
-  }
-
-  private boolean mayKeepRemovedValue(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
-    return (droppedFromSalvage != null
-            && droppedFromSalvage.mayKeepRemovedValue(key, existing, salvaged))
-        || (droppedFromCluster != null
-            && droppedFromCluster.mayKeepRemovedValue(key, salvaged, existing));
+    return new MergedRow(joined.equals(existing) ? null : new Row(key, diff), isExact);
   }
 
   /** Stores the salvaged history beside the one of the dots that its actor keeps. */

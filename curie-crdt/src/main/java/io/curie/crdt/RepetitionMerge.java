@@ -1,0 +1,292 @@
+package io.curie.crdt;
+
+import io.curie.crdt.RemovedEntries.EntryId;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Performs {@link RepeatedEntries#transferChanges} for one record. */
+final class RepetitionMerge {
+  private final RepeatedEntries repetition;
+  private final RecordKey key;
+  private final List<Entry> kept;
+  private final List<Entry> dropped;
+  private final Map<Long, PrunedFloor> prunedFloors;
+
+  /** The entries of {@link #kept} that the original or a later write has added. */
+  private final List<Entry> candidates;
+
+  /** The original's sequence, or 0 if no entry shows it. */
+  private final long originalSequence;
+
+  private boolean isExact = true;
+
+  RepetitionMerge(
+      RepeatedEntries repetition,
+      RecordKey key,
+      List<Entry> kept,
+      List<Entry> dropped,
+      Map<Long, PrunedFloor> prunedFloors) {
+    this.repetition = repetition;
+    this.key = key;
+    this.kept = kept;
+    this.dropped = dropped;
+    this.prunedFloors = prunedFloors;
+    candidates = RepeatedEntries.selectValues(kept, repetition.mayBeKept());
+    originalSequence = findOriginalSequence();
+  }
+
+  private long findOriginalSequence() {
+    long sequence = candidates.stream().mapToLong(this::getFirstSequence).min().orElse(0);
+    for (Entry entry : Entries.filter(candidates, each -> getFirstSequence(each) == sequence)) {
+      if (repetition.hasFingerprint(key, entry, RepeatedEntries.encodeMinSequence(sequence))
+          || (entry.getDot().sequence() == sequence
+              && !entry.stamp().hasEventTime()
+              && hasRepeatedTimestamp(entry))) {
+        return sequence;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the first sequence after the common ones that {@code entry} is known to include. */
+  private long getFirstSequence(Entry entry) {
+    return entry.isTotal() && !startsBeforeFork(entry)
+        ? Counters.getRun(entry).sequence()
+        : entry.getDot().sequence();
+  }
+
+  RepeatedEntries.Result transferChanges(CrdtRecord joined, Dot newDot, Predicate<Dot> isNew) {
+    List<Entry> before = joined.listStoredEntries();
+    Set<ByteBuffer> liveKeys =
+        RepeatedEntries.selectValues(dropped, repetition.droppedDots()::contains).stream()
+            .map(RepetitionMerge::getCommonKey)
+            .collect(Collectors.toSet());
+    List<Entry> unmatched =
+        Entries.filter(candidates, entry -> !liveKeys.contains(getCommonKey(entry)));
+    Set<EntryId> removedIds =
+        unmatched.stream()
+            .filter(entry -> entry.getDot().sequence() == originalSequence)
+            .map(EntryId::of)
+            .collect(Collectors.toSet());
+    if (originalSequence == 0 && unmatched.stream().anyMatch(this::hasRepeatedTimestamp)) {
+      isExact = false;
+    }
+    if (dropped.stream().anyMatch(this::cancelsRepetition)) {
+      isExact = false;
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry : Entries.filter(before, each -> !removedIds.contains(EntryId.of(each)))) {
+      entries.add(Counters.includesFloors(entry) ? replaceIncludedFloors(entry, isNew) : entry);
+    }
+    List<Entry> floors = createFloors(unmatched, before, newDot);
+    entries = Entries.merge(entries, floors);
+    if (entries.size() == before.size()
+        && Entries.isPairwise(
+            before, entries, (left, right) -> left.hasSameId(right) && left.hasSameValue(right))) {
+      return new RepeatedEntries.Result(joined, isExact);
+    }
+    VersionVector frontier =
+        floors.isEmpty() ? joined.getFrontier() : joined.getFrontier().including(newDot);
+    RecordDiff state = RecordDiff.create(entries, frontier, VersionVector.EMPTY);
+    return new RepeatedEntries.Result(
+        CrdtRecord.EMPTY.join(VersionVector.EMPTY, state, frontier), isExact);
+  }
+
+  /** Returns floors for the removed increments that later ones have joined in a total. */
+  private List<Entry> createFloors(List<Entry> unmatched, List<Entry> joined, Dot newDot) {
+    int ordinal =
+        joined.stream()
+            .filter(entry -> entry.getDot().equals(newDot))
+            .mapToInt(Entry::ordinal)
+            .max()
+            .orElse(-1);
+    List<Entry> floors = new ArrayList<>();
+    for (Entry total : Entries.filter(unmatched, RepeatedEntries::isContinuableTotal)) {
+      if (total.getDot().sequence() == originalSequence
+          || !repetition.hasFingerprint(key, total, RepeatedEntries.INCREMENTED)
+          || !mayIncludeOriginal(total)) {
+        continue;
+      }
+      BigInteger increment = findRemovedIncrement(total);
+      Entry floor = increment == null ? null : createFloor(total, increment, joined);
+      if (floor == null) {
+        isExact = false;
+      } else {
+        floors.add(floor.withStamp(new Stamp(newDot, 0)).withOrdinal(++ordinal));
+      }
+    }
+    return floors;
+  }
+
+  /** Returns the amount in the floor of the repetition's run, which has no other increment. */
+  private @Nullable BigInteger findRemovedIncrement(Entry total) {
+    for (Entry entry : selectCounter(dropped, total)) {
+      if (isFloorOfRepetition(entry)) {
+        return Counters.getAmount(entry);
+      }
+    }
+    for (Dot run : repetition.droppedDots()) {
+      Entry moved = Counters.moveToRun(total, run, BigInteger.ZERO, total.stamp());
+      PrunedFloor floor = prunedFloors.get(PrunedFloor.getRunId(moved));
+      if (floor != null) {
+        return floor.amount();
+      }
+    }
+    return null;
+  }
+
+  /** Makes an assignment, a base or a conditional floor include the original increment. */
+  private Entry replaceIncludedFloors(Entry entry, Predicate<Dot> isNew) {
+    // The floors of the joined entry are renamed, unlike those of the dropped copy.
+    Entry removal =
+        selectCounter(dropped, entry).stream()
+            .filter(each -> Counters.includesFloors(each) && isRenamedCopy(each, entry))
+            .flatMap(each -> Counters.listIncludedFloors(each).stream())
+            .filter(this::isFloorOfRepetition)
+            .findFirst()
+            .orElse(null);
+    if (removal == null) {
+      return entry;
+    }
+    List<Entry> included = Counters.listIncludedFloors(entry);
+    NavigableSet<Entry> floors = new TreeSet<>(Entry::compareKey);
+    for (Entry total : selectCounter(candidates, entry)) {
+      if (RepeatedEntries.isContinuableTotal(total)
+          && mayIncludeOriginal(total)
+          && included.stream().noneMatch(each -> isFloorAfterFork(each, total))) {
+        Entry floor =
+            isNew.test(entry.getDot())
+                ? createFloor(total, Counters.getAmount(removal), included)
+                : null;
+        if (floor == null) {
+          isExact = false;
+        } else {
+          floors.add(floor);
+        }
+      }
+    }
+    if (floors.isEmpty()) {
+      return entry;
+    }
+    floors.addAll(included);
+    return Counters.replaceIncludedFloors(entry, List.copyOf(floors), entry.stamp());
+  }
+
+  /**
+   * Returns the floor of {@code total}'s run up to the original increment, or null if it is
+   * unknown.
+   *
+   * @param floors has the dropped history's floor of {@code total}'s run, if that is a common one
+   */
+  private @Nullable Entry createFloor(Entry total, BigInteger increment, List<Entry> floors) {
+    Dot run = Counters.getRun(total);
+    if (total.getDot().sequence() == originalSequence) {
+      return Counters.createFloor(total);
+    }
+    if (run.actor() != repetition.originalActor()
+        || (run.sequence() != originalSequence && !continuesCommonRun(total))) {
+      return null;
+    }
+    Entry base =
+        floors.stream()
+            .filter(each -> each.isFloor() && Counters.isSameRun(each, total))
+            .findFirst()
+            .orElse(null);
+    // A fork moves the increments that follow it to a run of the salvage actor.
+    if (base == null && startsBeforeFork(total) && !Actor.isSalvageActor(run.actor())) {
+      return null;
+    }
+    BigInteger amount = base == null ? increment : increment.add(Counters.getAmount(base));
+    // No write of the record lies between the common ones and the original.
+    var last = new Dot(run.actor(), Math.max(originalSequence, repetition.commonSequence() + 1));
+    return Counters.createFloor(
+        Entry.of(total.copyPrefix(total.keyLength()), amount.toByteArray(), new Stamp(last, 0)));
+  }
+
+  /** Returns false if {@code total} lacks the original increment, or a floor has removed that. */
+  private boolean mayIncludeOriginal(Entry total) {
+    List<Entry> counter = selectCounter(kept, total);
+    long runSequence = Counters.getRun(total).sequence();
+    if (counter.stream().anyMatch(each -> isFloorAfterFork(each, total))) {
+      return false;
+    }
+    if (originalSequence > 0) {
+      return runSequence == originalSequence
+          || (startsBeforeFork(total)
+              && counter.stream()
+                  .noneMatch(each -> Counters.getRun(each).sequence() == originalSequence));
+    }
+    return startsBeforeFork(total)
+        || ((runSequence < total.getDot().sequence() || hasRepeatedTimestamp(total))
+            && selectCounter(candidates, total).stream().noneMatch(this::continuesCommonRun));
+  }
+
+  /** Returns whether the original has certainly continued the run of {@code total}. */
+  private boolean continuesCommonRun(Entry total) {
+    return startsBeforeFork(total)
+        && repetition.hasFingerprint(key, total, RepeatedEntries.CONTINUES_RUN)
+        && selectCounter(candidates, total).stream().filter(this::startsBeforeFork).count() == 1;
+  }
+
+  /** Returns whether {@code entry} is a resolution or a revert that names the repetition. */
+  private boolean cancelsRepetition(Entry entry) {
+    if (repetition.droppedDots().contains(entry.getDot())) {
+      return false;
+    }
+    if (entry.isResolution()) {
+      return Resolution.of(entry).discarded().stream()
+          .anyMatch(source -> repetition.droppedDots().contains(source.dot()));
+    }
+    return entry.isTotal()
+        && Counters.isSubtraction(entry)
+        && repetition.droppedDots().contains(Subtraction.of(entry).run());
+  }
+
+  private boolean isFloorOfRepetition(Entry entry) {
+    return entry.isFloor()
+        && !Counters.isConditionalFloor(entry)
+        && Counters.isContinuable(entry)
+        && repetition.droppedDots().contains(Counters.getRun(entry));
+  }
+
+  private boolean isFloorAfterFork(Entry entry, Entry total) {
+    return entry.isFloor()
+        && Counters.isSameRun(entry, total)
+        && Counters.getLastSequence(entry) > repetition.commonSequence();
+  }
+
+  private boolean startsBeforeFork(Entry total) {
+    return Counters.getRun(total).sequence() <= repetition.commonSequence();
+  }
+
+  private boolean hasRepeatedTimestamp(Entry entry) {
+    return repetition.hasFingerprint(key, entry, entry.stamp().timestampMillis());
+  }
+
+  private static boolean isRenamedCopy(Entry entry, Entry renamed) {
+    return Actor.isSameWriter(entry.getDot().actor(), renamed.getDot().actor())
+        && entry.getDot().sequence() == renamed.getDot().sequence()
+        && entry.ordinal() == renamed.ordinal()
+        && entry.stamp().timestampMillis() == renamed.stamp().timestampMillis();
+  }
+
+  private static List<Entry> selectCounter(List<Entry> entries, Entry member) {
+    return Entries.selectPrefix(entries, member.copyPrefix(member.pathLength() + 1));
+  }
+
+  /** The copies of an increment or of an assignment belong to different runs. */
+  private static ByteBuffer getCommonKey(Entry entry) {
+    int counterKeyLength = entry.pathLength() + (Counters.isAssignment(entry) ? 2 : 1);
+    return ByteBuffer.wrap(
+        entry.copyPrefix(entry.isTotal() ? counterKeyLength : entry.keyLength()));
+  }
+}
