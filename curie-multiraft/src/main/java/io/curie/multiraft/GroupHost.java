@@ -98,7 +98,7 @@ public final class GroupHost {
     sharedRounds = new SharedRounds(peers, expiredReadTag);
     driver = new ReplicaDriver(environment, work, this.log, sharedRounds, this::flush);
     delayProbe = new DelayProbe(environment.clock(), this.log);
-    leaderships = new Leaderships(environment.clock(), peers);
+    leaderships = new Leaderships(environment.clock(), peers, environment.address().node());
     spoolSpace = new SpoolSpace(environment, store, this.log);
     snapshotSenders = new SnapshotSenders(environment, store, work, spoolSpace, replicasById::size);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
@@ -621,6 +621,7 @@ public final class GroupHost {
       replica.tick(tickCount, windows);
       lostLeadershipCount += replica.pollLostLeadershipCount();
       if (!replica.isDestroyed()) {
+        leaderships.handOverUnstartedLeadership(replica);
         boolean isHandingOver = isDamaged() && leaderships.handOverToSoundVoter(replica);
         snapshotSenders.tick(replica, tickCount, /* mayStart= */ !isHandingOver);
       }

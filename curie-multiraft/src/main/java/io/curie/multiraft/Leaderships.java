@@ -9,9 +9,11 @@ import java.util.List;
 final class Leaderships {
   private final Clock clock;
   private final Peers peers;
+  private final int localNode;
   private long lastTickNanos;
 
-  Leaderships(Clock clock, Peers peers) {
+  Leaderships(Clock clock, Peers peers, int localNode) {
+    this.localNode = localNode;
     this.clock = clock;
     this.peers = peers;
   }
@@ -28,6 +30,22 @@ final class Leaderships {
       }
     }
     lastTickNanos = nowNanos;
+  }
+
+  /**
+   * Hands on a leadership that this shard is too slow to start. The balancer moves only those that
+   * have started, which takes as long as the replica needs for its unapplied entries.
+   */
+  void handOverUnstartedLeadership(GroupReplica<?> replica) {
+    Leader leader = replica.raft.getLeader();
+    if (leader != null
+        && !replica.isLeader()
+        && replica.applier.getApplicableCount() > 0
+        && peers.isUnloaded(localNode)) {
+      leader.listSuccessors().stream()
+          .filter(node -> !peers.isUnloaded(node))
+          .forEach(leader::transferLeadership);
+    }
   }
 
   /** Returns whether {@code replica} leads, but a voter without a damaged store will take over. */

@@ -139,6 +139,10 @@ final class Peers {
     unloadedNodes = nodes;
   }
 
+  boolean isUnloaded(int node) {
+    return unloadedNodes.contains(node);
+  }
+
   /** Returns this node, and the other members that serve requests. */
   List<Integer> listServingMembers(Membership membership) {
     return membership.getMembers().stream()

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One round of pre-votes or votes. */
 final class Candidate implements Role {
@@ -15,10 +16,15 @@ final class Candidate implements Role {
   private final Map<Integer, Vote> votes = new HashMap<>();
   private final Set<Integer> repeatedVoters = new HashSet<>();
   private final int timeoutTicks;
+  private final long startTick;
   private int elapsedTicks;
   private boolean isSent;
 
+  /** The timed-out election of the current term, which a pre-vote can still win with late votes. */
+  private @Nullable Candidate election;
+
   Candidate(LocalReplica local, boolean isPreVote, int timeoutTicks) {
+    startTick = local.tickCount;
     this.local = local;
     this.timeoutTicks = timeoutTicks;
     long term = local.getTerm() + (isPreVote ? 1 : 0);
@@ -38,6 +44,29 @@ final class Candidate implements Role {
     return request.isPreVote();
   }
 
+  /** Keeps counting the votes for the election of {@code previous}, if the log is unchanged. */
+  void inheritElection(Candidate previous) {
+    Candidate last = previous.isPreVote() ? previous.election : previous;
+    if (last != null
+        && last.request.lastIndex() == request.lastIndex()
+        && last.request.lastTerm() == request.lastTerm()
+        && last.request.hasDetachedLog() == request.hasDetachedLog()) {
+      election = last;
+    }
+  }
+
+  /** Returns the round that has won, if any. An election precedes a pre-vote. */
+  @Nullable Candidate findWinner() {
+    if (election != null && election.hasWon()) {
+      return election;
+    }
+    return hasWon() ? this : null;
+  }
+
+  long getAgeTicks() {
+    return local.tickCount - startTick;
+  }
+
   /**
    * Returns whether this pre-vote takes precedence over the equally good {@code other}. If both
    * went on or both yielded, the failover would take a second election timeout. The order varies
@@ -55,6 +84,9 @@ final class Candidate implements Role {
   }
 
   void onVoteReply(int voter, VoteReply reply) {
+    if (election != null) {
+      election.onVoteReply(voter, reply);
+    }
     if (reply.vote() != Vote.DENIED
         && reply.term() == request.term()
         && reply.isPreVote() == isPreVote()) {
@@ -66,7 +98,7 @@ final class Candidate implements Role {
    * Unconfirmed votes count only if one more voter than a majority has answered. Whichever single
    * replica has lost state, a majority of intact ones has then granted the request.
    */
-  boolean hasWon() {
+  private boolean hasWon() {
     Membership membership = local.getMembership();
     int quorumSize = membership.getQuorumSize();
     long intactCount = countVotes(Vote.GRANTED);

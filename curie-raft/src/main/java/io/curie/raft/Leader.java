@@ -42,11 +42,13 @@ public final class Leader implements Role {
   private int transferTicks;
   private boolean isTimeoutNowDue;
 
-  Leader(LocalReplica local) {
+  /** {@code electionTicks} is the time that the voters have taken to elect this leader. */
+  Leader(LocalReplica local, long electionTicks) {
     this.local = local;
     reads = new ReadRounds(local);
     isVoter = local.getMembership().isVoter(local.node);
     updateReplicators();
+    otherVoters.forEach(voter -> voter.recordElection(electionTicks));
     term = local.getTerm();
     inheritedIndex = findInheritedIndex();
     boolean wasBlocked = CommitBound.findLast(local.log, local.node) != null;

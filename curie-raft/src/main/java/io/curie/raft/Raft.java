@@ -369,7 +369,11 @@ public final class Raft {
     }
     // A pre-vote reply needs no sync, so the retry can be quick. Grants stay valid across retries.
     int timeoutTicks = Timeouts.PRE_VOTE_RETRY_TICKS + local.random.nextInt(2);
-    startCampaign(new Candidate(local, true, timeoutTicks));
+    var preVote = new Candidate(local, true, timeoutTicks);
+    if (role instanceof Candidate previous) {
+      preVote.inheritElection(previous);
+    }
+    startCampaign(preVote);
   }
 
   private void startElection() {
@@ -384,17 +388,18 @@ public final class Raft {
   }
 
   private void countVotes(Candidate candidate) {
-    if (!candidate.hasWon()) {
+    Candidate winner = candidate.findWinner();
+    if (winner == null) {
       return;
     }
-    if (candidate.isPreVote()) {
+    if (winner.isPreVote()) {
       startElection();
     } else {
       campaignCount = 0;
       // The election has confirmed that this log holds every committed entry.
       int incarnation = local.state.hardState.incarnation();
       local.setHardState(new HardState(getTerm(), local.node, incarnation, Integrity.INTACT));
-      setRole(new Leader(local));
+      setRole(new Leader(local, winner.getAgeTicks()));
     }
   }
 

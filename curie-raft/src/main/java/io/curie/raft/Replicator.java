@@ -83,6 +83,12 @@ final class Replicator {
     return silentTicks < Math.max(1, stallCount) * Timeouts.RESPONSE_TICKS;
   }
 
+  /** Counts each half timeout of the election, which took {@code ticks}, as a stall. */
+  void recordElection(long ticks) {
+    stallCount = Math.clamp(2 * ticks / Timeouts.RESPONSE_TICKS, 0, Timeouts.MAX_RESPONSE_BACKOFF);
+    lastStallTick = local.tickCount;
+  }
+
   boolean hasDiskSpace() {
     return hasDiskSpace;
   }

@@ -90,6 +90,34 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void lateVoteWinsTheElectionAndExtendsTheLeadersTimeout() {
+    receive(1, new TimeoutNow(raft.getTerm()));
+    long term = raft.getTerm();
+    runTicks(2 * Timeouts.RESPONSE_TICKS);
+    assertThat(getSent(1, VoteRequest.class).getLast().isPreVote()).isTrue();
+
+    receive(1, new VoteReply(term, false, Vote.GRANTED));
+    runTicks(2 * Timeouts.RESPONSE_TICKS);
+
+    assertThat(raft.getLeader()).isNotNull();
+    assertThat(raft.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void lateVoteOfAnEarlierTermWinsNoElection() {
+    receive(1, new TimeoutNow(raft.getTerm()));
+    long term = raft.getTerm();
+    runTicks(Timeouts.RESPONSE_TICKS);
+    receive(2, new VoteReply(term + 1, true, Vote.GRANTED));
+    runTicks(2 * Timeouts.RESPONSE_TICKS);
+
+    receive(1, new VoteReply(term, false, Vote.GRANTED));
+
+    assertThat(raft.getTerm()).isEqualTo(term + 1);
+    assertThat(raft.getLeader()).isNull();
+  }
+
+  @Test
   void promotesRecoveringReplicaAfterCommitWithoutIt() {
     becomeLeader();
     acknowledge(1, 1, 0, false);

@@ -2,10 +2,13 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.multiraft.GroupMessage;
+import io.curie.raft.RaftMessage;
 import io.curie.runtime.Tuning;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes that share half of the partitions are very slow, while their site has a light load. */
 final class SlowMajorityTest {
@@ -18,15 +21,33 @@ final class SlowMajorityTest {
   @Test
   void healthyReplicaLeadsAndTheSiteKeepsReplicating() {
     assertThat(measureMaxLagMillis(15)).isLessThan(15_000);
-    assertThat(sites.listLeaders(0)).doesNotContainAnyElementsOf(SLOW_NODE_IDS);
+    assertThat(observeLeaderNodes()).isNotEmpty().doesNotContainAnyElementsOf(SLOW_NODE_IDS);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a leader, requests fill the queues of the slow voters, who then elect none",
-      withExceptions = AssertionError.class)
   void siteKeepsReplicatingBesideExtremelySlowNodes() {
     assertThat(measureMaxLagMillis(100)).isLessThan(15_000);
+  }
+
+  /** The topology does not name a stalling leader, so this finds the senders of appends. */
+  private Set<Integer> observeLeaderNodes() {
+    Set<Integer> nodeIds = new HashSet<>();
+    Runnable removeObserver =
+        sites
+            .cluster
+            .getNetwork()
+            .addObserver(
+                (source, _, message) -> {
+                  if (source.site() == 0
+                      && message instanceof GroupMessage.Batch batch
+                      && batch.envelopes().stream()
+                          .anyMatch(envelope -> envelope.message() instanceof RaftMessage.Append)) {
+                    nodeIds.add(source.node());
+                  }
+                });
+    sites.runSeconds(2);
+    removeObserver.run();
+    return nodeIds;
   }
 
   private long measureMaxLagMillis(int slowdown) {

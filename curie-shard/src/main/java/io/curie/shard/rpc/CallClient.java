@@ -62,6 +62,8 @@ public final class CallClient {
   /** A write also confirms a busy channel after this time, to renew its {@code openSeconds}. */
   private static final long RENEWAL_NANOS = CallServer.MAX_WRITE_AGE.toNanos() / 3;
 
+  private static final long STALL_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final long NO_CHANNEL = 0;
 
   private static final class Peer {
@@ -75,6 +77,9 @@ public final class CallClient {
     boolean isSuspected;
     boolean hasUnsentCalls;
 
+    /** Until this time, its last timeout counts as recent. */
+    long stallEndNanos = Long.MIN_VALUE;
+
     /** The ticks since its last message during which a call was pending. */
     int silentTickCount;
 
@@ -87,7 +92,8 @@ public final class CallClient {
       this.address = address;
     }
 
-    void suspect() {
+    void suspect(long nowNanos) {
+      stallEndNanos = nowNanos + STALL_MEMORY_NANOS;
       channelId = NO_CHANNEL;
       isSuspected = true;
     }
@@ -214,6 +220,12 @@ public final class CallClient {
     return true;
   }
 
+  /** Returns whether {@code address} has recently been suspected, even if it has answered since. */
+  boolean hasStalledRecently(Address address) {
+    Peer peer = peers.get(address);
+    return peer != null && getNowNanos() < peer.stallEndNanos;
+  }
+
   public void onOpened(Address source, RequestMessage.Opened opened) {
     Peer peer = peers.get(source);
     if (peer == null || opened.clientId() != clientId) {
@@ -253,7 +265,7 @@ public final class CallClient {
     if (peer.isSuspected) {
       return;
     }
-    peer.suspect();
+    peer.suspect(getNowNanos());
     for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
       if (call.peer == peer && call.isReroutable) {
         abandon(call);
@@ -362,7 +374,7 @@ public final class CallClient {
     List<PendingCall> cancelledCalls = new ArrayList<>();
     for (PendingCall call : pendingCalls.values()) {
       if (call.peer != localPeer && countSilence(call)) {
-        call.peer.suspect();
+        call.peer.suspect(nowNanos);
         expiredCalls.add(call);
       } else if (nowNanos >= call.deadlineNanos) {
         expiredCalls.add(call);

@@ -167,7 +167,9 @@ public final class ReplicaSelector {
     for (int partition = 0; partition < leaderNodes.length; partition++) {
       Partition replica = partitions.get(partition);
       int node = replica == null ? UNKNOWN_NODE : replica.getLeaderNode();
-      leaderNodes[partition] = node == UNKNOWN_NODE ? directory.getLeaderNode(partition) : node;
+      leaderNodes[partition] =
+          selectEntryNode(
+              partition, node == UNKNOWN_NODE ? directory.getLeaderNode(partition) : node);
     }
     return new Topology(
         environment.cluster().sites().get(environment.address().site()).name(),
@@ -177,6 +179,13 @@ public final class ReplicaSelector {
             .toList(),
         leaderNodes,
         directory.getAvailability());
+  }
+
+  /** Keeps clients from a stalling leader, which would spend its time on their retries. */
+  private int selectEntryNode(int partition, int leaderNode) {
+    int substitute =
+        leaderNode == UNKNOWN_NODE ? UNKNOWN_NODE : findSubstitute(leaderNode, partition);
+    return substitute == UNKNOWN_NODE ? leaderNode : substitute;
   }
 
   /** Returns the first of {@code requested} that is known to lack a majority, or -1. */
@@ -270,6 +279,11 @@ public final class ReplicaSelector {
     int bestScore = Integer.MIN_VALUE;
     int leaderNode = getPresumedLeaderNode(partition);
     for (int node : getReplicaNodes(partition)) {
+      if (minWeightPercent > 0
+          && node != environment.address().node()
+          && findSubstitute(node, partition) != UNKNOWN_NODE) {
+        continue;
+      }
       Assignment candidate = assign(getShard(node, partition), uncovered, excluded);
       // Coverage decides. Ties go to this node, then to the leader, whose barrier is shorter.
       int preference = node == environment.address().node() ? 2 : node == leaderNode ? 1 : 0;
@@ -283,6 +297,23 @@ public final class ReplicaSelector {
       }
     }
     return best;
+  }
+
+  /**
+   * Returns a replica that takes the requests of {@code node} if that one stalls, or else {@link
+   * #UNKNOWN_NODE}. The retries of reads would otherwise delay the votes and acknowledgments that
+   * those reads wait for.
+   */
+  private int findSubstitute(int node, int partition) {
+    Address shard = getShard(node, partition);
+    if (directory.getWeightPercent(shard) > 0
+        || !(shard.equals(environment.address()) || calls.hasStalledRecently(shard))) {
+      return UNKNOWN_NODE;
+    }
+    return getReplicaNodes(partition).stream()
+        .filter(other -> getWeightPercent(getShard(other, partition)) > 0)
+        .findFirst()
+        .orElse(UNKNOWN_NODE);
   }
 
   private Assignment assign(Address shard, BitSet uncovered, Map<Address, BitSet> excluded) {
