@@ -417,7 +417,7 @@ public final class CrdtRecord {
   }
 
   /** Returns this record, or a copy if it borrows a buffer. */
-  CrdtRecord toOwned() {
+  public CrdtRecord toOwned() {
     return buffer == null ? this : fromBytes(toBytes());
   }
 

@@ -206,10 +206,12 @@ public final class PreparedRecords {
     byte[] storeKey = RecordKeys.encode(partition, key);
     long revision = startRevision(partition);
     int currentBytes = after.current().getSizeBytes();
+    // A delta may leave a version unchanged, which can then still borrow a buffer.
+    var owned = new RecordVersions(after.current().toOwned(), after.prepared().toOwned());
     store.putDeferred(
         StoreTable.RECORDS,
         storeKey,
-        () -> DeltaChain.encodeRow(after, revision),
+        () -> DeltaChain.encodeRow(owned, revision),
         currentBytes + after.prepared().getSizeBytes(),
         false);
     cache.update(key, before, new DeltaChain(after.current(), currentBytes, 1, true));

@@ -76,6 +76,30 @@ final class PublishedCacheTest {
     assertThat(storage.getReadRowCount()).isEqualTo(startReadCount);
   }
 
+  @Test
+  void changeOfOnlyTheHiddenVersionStoresNoBorrowedBuffer() {
+    RecordKey otherKey = RecordKey.of(RecordWriter.TABLE, "other");
+    CrdtRecord current = writer.write(records, KEY, Update.builder().set("name", "first"));
+    CrdtRecord other = records.get(1, otherKey);
+    records.apply(
+        1,
+        otherKey,
+        other,
+        List.of(
+            writer.evaluate(other, Mutation.of(Update.builder().set("name", "other").build()))));
+    CrdtRecord borrowed = records.borrowForUpdate(0, KEY);
+    CrdtRecord prepared = joinChange(current);
+    Delta removal =
+        writer.evaluate(prepared, Mutation.of(Update.builder().unset("field1").build()));
+
+    records.merge(0, KEY, borrowed, List.of(removal), null);
+    var _ = records.borrowForUpdate(1, otherKey);
+    records.getStore().checkpoint(() -> {});
+
+    var reopened = new RecordStore(storage.openStore(Runnable::run), 8 << 20);
+    assertThat(reopened.get(0, KEY).toBytes()).isEqualTo(current.toBytes());
+  }
+
   private CrdtRecord joinChange(CrdtRecord prepared) {
     CrdtRecord source = prepared.apply(createDelta(prepared, 10));
     VersionVector known = prepared.getFrontier();
