@@ -124,6 +124,20 @@ final class OutageScenarioTest {
   }
 
   @Test
+  void stepOfTheCoordinatorsClockIsNoOutage() {
+    createSites(2, 3);
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+
+    for (SimulatedNode node : nodes) {
+      node.setClockOffset(Duration.ofSeconds(30));
+      for (int step = 0; step < 100; step++) {
+        sites.runSeconds(0.02);
+        assertThat(getAvailability(node)).isEqualTo(SiteAvailability.READY);
+      }
+    }
+  }
+
+  @Test
   void sitesStayReadyThroughASplitAndItsHeal() {
     createSites(2, 3);
     sites.isolate(0);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides {@link SiteLayout#isCatchingUp}. Only a gap in the site's own epochs starts it. Lag alone
@@ -32,6 +33,12 @@ final class ReturnTracker {
   private final Map<Integer, Target> targetsBySite = new HashMap<>();
   private long returnNanos;
 
+  /** The number of the epoch at the last call of {@link #planCatchingUp}, or -1. */
+  private long lastEpochNumber = -1;
+
+  /** When this coordinator last saw the epoch advance, or null while it has an inherited one. */
+  private @Nullable Long advanceNanos;
+
   ReturnTracker(Environment environment, List<SiteLink> links) {
     this.environment = environment;
     this.links = links;
@@ -41,10 +48,7 @@ final class ReturnTracker {
 
   /** Returns the next value of {@link SiteLayout#isCatchingUp}, given the last {@code epoch}. */
   boolean planCatchingUp(SiteLayout layout, Epoch epoch) {
-    int site = environment.address().site();
-    if (!links.isEmpty()
-        && site < epoch.asOfMillis().size()
-        && environment.clock().getWallMillis() - epoch.asOfMillis().get(site) > MIN_OUTAGE_MILLIS) {
+    if (updateOutage(epoch)) {
       returnNanos = getNowNanos();
       targetsBySite.clear();
       awaitedLinks.clear();
@@ -56,6 +60,22 @@ final class ReturnTracker {
     }
     awaitedLinks.removeIf(link -> layout.isRetired(link.getSite()) || !updateTarget(link, epoch));
     return !awaitedLinks.isEmpty();
+  }
+
+  /** Returns whether the site's epochs have a gap. A step of the wall clock is none. */
+  private boolean updateOutage(Epoch epoch) {
+    int site = environment.address().site();
+    boolean hasAdvancedRecently =
+        advanceNanos != null
+            && Duration.ofNanos(getNowNanos() - advanceNanos).toMillis() <= MIN_OUTAGE_MILLIS;
+    if (lastEpochNumber >= 0 && epoch.number() != lastEpochNumber) {
+      advanceNanos = getNowNanos();
+    }
+    lastEpochNumber = epoch.number();
+    return !hasAdvancedRecently
+        && !links.isEmpty()
+        && site < epoch.asOfMillis().size()
+        && environment.clock().getWallMillis() - epoch.asOfMillis().get(site) > MIN_OUTAGE_MILLIS;
   }
 
   /** Returns whether the site of {@code link} is still awaited. */
