@@ -40,6 +40,17 @@ final class AdmissionWindowTest implements Clock {
   }
 
   @Test
+  void stagedEpochIsNotOfferedBeforeItsSeal() {
+    stageEpochs(1, 1, 0);
+    leaders.forEach(leader -> leader.stageDeltas(2, 1, 0));
+    assertThat(admitEpochs()).isEqualTo(1);
+
+    sealedEpoch = 2;
+
+    assertThat(admitEpochs()).isEqualTo(2);
+  }
+
+  @Test
   void lagOfAShortCutShrinksByTheBackgroundShare() {
     stageEpochs(29, 100, 0);
     List<Long> lags = new ArrayList<>();
