@@ -162,3 +162,5 @@ In each, the median single write takes 60 to 420 ms, and the site gets about 10 
 and the first and third seed end with `overloaded`. We have no evidence that the queue has made such seeds rarer: 3 of 2,400 failed before it.
 
 In 10005682 a multi-get got no answer in time. That delay is a regression of the queue. With 60 ms syncs and 20 batches a second, `BatchContentionBenchmark` gave a longest multi-get of 0.7 s before it and 3.0 to 4.8 s after it, while the failed batches fell only from 91 to 71 of 200. A waiting multi-get now [passes the batches](bugs/batch-queue-delays-multi-gets.md) that only have claims.
+
+A prepare now [follows the previous commit](bugs/batch-backlog-gets-overloaded.md) into the log, and up to seven batches wait with the epoch. That load then fails no batch, but twice that load still does.

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results of atomic bulks, without faults in a site. */
 final class AtomicBatchTest {
@@ -197,6 +196,14 @@ final class AtomicBatchTest {
   }
 
   @Test
+  void backlogOfBatchesStarvesNoSingleWrite() {
+    var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 40);
+
+    assertThat(run.writes.failureCount).isZero();
+    assertThat(run.writes.maxNanos).isLessThan(1_000_000_000);
+  }
+
+  @Test
   void backlogOfBatchesDelaysNoMultiGet() {
     var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
 
@@ -204,9 +211,6 @@ final class AtomicBatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "batches that share a key commit one at a time, with two syncs each",
-      withExceptions = AssertionError.class)
   void backlogOfBatchesFailsNoBatch() {
     var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
 

@@ -95,7 +95,13 @@ public final class BatchLeader {
     } else if (command instanceof BatchCommand.Commit(WriteId attempt, _, _)
         && table.hasIntent(attempt)) {
       // The home keeps the intent's epoch open, so this leader needs no grant.
-      proposals.addCheckedWrite(write);
+      queue.startCommit(attempt);
+      proposals.addCheckedWrite(
+          write.withCallback(
+              result -> {
+                queue.endCommit(attempt);
+                write.complete(result);
+              }));
     } else {
       // It creates no delta, so it needs neither the current epoch nor a branch.
       group.propose(

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,10 +27,13 @@ import org.jspecify.annotations.Nullable;
  * batch holds the epoch and other partitions' locks, so it waits only for a few older batches that
  * are preparing too. Otherwise it fails, and its retry first <em>claims</em> its keys in all
  * partitions, which needs neither the epoch nor the log. So there is no deadlock and no starvation.
+ *
+ * <p>The next batch may follow a commit into the log at once, so that both share a sync. The single
+ * writes that have waited go between the two.
  */
 public final class BatchQueue {
   /** More would delay the site's next epoch. Fewer would make each batch wait for an epoch. */
-  private static final int MAX_PREDECESSOR_COUNT = 3;
+  private static final int MAX_PREDECESSOR_COUNT = 7;
 
   private static final Duration CLAIM_WAIT = Duration.ofMillis(250);
 
@@ -72,6 +76,8 @@ public final class BatchQueue {
     }
   }
 
+  private record WaitingWrite(RecordKey key, Runnable retry) {}
+
   private final Scheduler scheduler;
   private final BatchTable table;
   private final WriteHolds holds;
@@ -83,6 +89,8 @@ public final class BatchQueue {
   private final Map<RecordKey, NavigableMap<Long, Entry>> entriesByKey = new HashMap<>();
 
   private final Set<WriteId> awaitedLocks = new HashSet<>();
+  private final Set<WriteId> committingAttempts = new HashSet<>();
+  private final Set<WaitingWrite> waitingWrites = new LinkedHashSet<>();
   private boolean isClosed;
 
   BatchQueue(Scheduler scheduler, BatchTable table, WriteHolds holds, LockWaiters lockWaiters) {
@@ -90,7 +98,6 @@ public final class BatchQueue {
     this.table = table;
     this.holds = holds;
     this.lockWaiters = lockWaiters;
-    // It is deferred, so that the single writes that have waited for a lock precede the next one.
     update = scheduler.createTrigger(this::startNextEntries);
     holds.setReleaseListener(this::scheduleUpdate);
   }
@@ -154,6 +161,25 @@ public final class BatchQueue {
     }
   }
 
+  /** Runs {@code retry} once a write would find {@code key} unlocked, or after a timeout. */
+  public void awaitWriteTurn(RecordKey key, Runnable retry) {
+    var write = new WaitingWrite(key, retry);
+    waitingWrites.add(write);
+    scheduleUpdate();
+    scheduler.schedule(MAX_WAIT, () -> retryWrite(write));
+  }
+
+  /** Records that all later proposals follow the commit of {@code attempt}. */
+  void startCommit(WriteId attempt) {
+    committingAttempts.add(attempt);
+    scheduleUpdate();
+  }
+
+  /** Records the end of that commit. If it has failed, its lock refuses the proposals after it. */
+  void endCommit(WriteId attempt) {
+    committingAttempts.remove(attempt);
+  }
+
   /** Ends the turn of {@code attempt}, or its wait. */
   void removePrepare(long priority, WriteId attempt) {
     removeEntry(priority, entry -> attempt.equals(entry.attempt));
@@ -163,6 +189,13 @@ public final class BatchQueue {
   void close() {
     isClosed = true;
     List.copyOf(entries.keySet()).forEach(priority -> removeEntry(priority, _ -> true));
+    List.copyOf(waitingWrites).forEach(this::retryWrite);
+  }
+
+  private void retryWrite(WaitingWrite write) {
+    if (waitingWrites.remove(write)) {
+      write.retry().run();
+    }
   }
 
   private void addEntry(long priority, Entry entry) {
@@ -192,12 +225,19 @@ public final class BatchQueue {
   }
 
   private void scheduleUpdate() {
-    if (!entries.isEmpty() && !isClosed) {
+    if (!(entries.isEmpty() && waitingWrites.isEmpty()) && !isClosed) {
       update.run();
     }
   }
 
   private void startNextEntries() {
+    for (WaitingWrite write : List.copyOf(waitingWrites)) {
+      if (mayWrite(write.key())) {
+        retryWrite(write);
+      } else {
+        updateAfterUnlock(write.key());
+      }
+    }
     for (long priority : List.copyOf(entries.keySet())) {
       Entry entry = entries.get(priority);
       if (entry == null || entry.callback == null) {
@@ -234,7 +274,7 @@ public final class BatchQueue {
   private boolean mayPrepare(long priority, List<RecordKey> keys) {
     Set<Long> predecessors = new HashSet<>();
     for (RecordKey key : keys) {
-      BatchIntent holder = table.findLock(key);
+      BatchIntent holder = findBlockingLock(key);
       if (holds.isHeld(key) || (holder != null && holder.priority() > priority)) {
         return false;
       }
@@ -253,7 +293,7 @@ public final class BatchQueue {
 
   private boolean isNext(long priority, Entry prepare) {
     for (RecordKey key : prepare.keys) {
-      BatchIntent holder = table.findLock(key);
+      BatchIntent holder = findBlockingLock(key);
       if (holder != null && !holder.attempt().equals(prepare.attempt)) {
         return false;
       }
@@ -264,6 +304,18 @@ public final class BatchQueue {
       }
     }
     return true;
+  }
+
+  private boolean mayWrite(RecordKey key) {
+    return findBlockingLock(key) == null
+        && getEntries(key).values().stream()
+            .noneMatch(entry -> entry.kind == Kind.PREPARE && entry.callback == null);
+  }
+
+  /** Returns the intent that would still lock {@code key} when a new proposal is applied. */
+  private @Nullable BatchIntent findBlockingLock(RecordKey key) {
+    BatchIntent holder = table.findLock(key);
+    return holder == null || committingAttempts.contains(holder.attempt()) ? null : holder;
   }
 
   /** A hold would abort a preparing batch. */

@@ -123,13 +123,17 @@ public final class RecordExecutor {
         result -> {
           if (result instanceof ApplyResult.Locked(RecordKey key)
               && clock.getMonotonicNanos() < deadlineNanos) {
-            awaitUnlock(
-                replica,
-                key,
-                _ -> {
+            Runnable retry =
+                () -> {
                   long remainingNanos = Math.max(0, deadlineNanos - clock.getMonotonicNanos());
                   proposeWrite(replica, request, deadlineNanos, remainingNanos, callback);
-                });
+                };
+            BatchLeader leader = replica.findBatchLeader();
+            if (leader == null) {
+              retry.run();
+            } else {
+              leader.getQueue().awaitWriteTurn(key, retry);
+            }
           } else {
             callback.accept(toReply(replica, result));
           }
