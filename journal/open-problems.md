@@ -6,18 +6,17 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 
 No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.md#large-runs). These seeds fail a check of availability, not of an answer:
 
-- 10005271 and 10005682 at ff665730, and 7400007 at 036afd03: a [backlog of batches](atomic-batches.md#what-the-queue-does-not-fix) gets `overloaded`, or delays a multi-get. The queue made the multi-gets' wait longer.
-- 11002067 and 11002593 at 26c83efd fail with the same message as 10005271, and were not traced.
-- 12100002, and 6045 with `-DrecordHistory=true -DsiteOperationProbability=1`, at df4c92d8: the same backlog. The median batch's latency rises to 2 or 3 s within seconds, at 7 to 21 batches a second. In 0.3.0, 12100002 passed that phase with a batch of 3.6 s, against the limit of 4 s. At eight loads near the capacity, `BatchContentionBenchmark` gave a longest batch of 1.7 to 4.0 s in 0.3.0 and 1.7 to 3.5 s at df4c92d8. So the order by epochs did not cause the backlog. Multi-gets that pass batches may add to it: without that rule, the longest batch of 12100002 took 2.2 s, in one run that was stopped after that phase.
+- 10005271 and 12100002 still fail with a [backlog of batches](bugs/batch-backlog-gets-overloaded.md); 10005682 now passes. In 12100002, jitter makes the median single write take 200 to 350 ms while about 14 batches a second arrive. The catalog changes twice a second meanwhile. By the code, each change restarts the waiting batches with a new priority, and one that is restarted after its deadline reports `no_quorum`.
+- 7400007 at 036afd03, 11002067 and 11002593 at 26c83efd, and 6045 at df4c92d8 failed in the same way, and have not run since that fix. 6045 needs `-DrecordHistory=true -DsiteOperationProbability=1`.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
 ## Weak tests
 
-- `mayBeRecommitted` still turns off four of the simulator's checks for batches in a rollback's image.
+- For a batch in a rollback's image, the simulator does not check the order of its history entries or the ids of its values. It [excuses](bugs/repeated-batch-keeps-removed-increment.md) its removed values only in records that the rejoin lists.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
-- No test fails if `AdmissionWindow` ignores the sealed epoch. `SiteRestoreTest` passes if the command sends no `closed_actors`.
+- `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
 - Neither `curie check` nor the simulator sends `omit_context`.
@@ -44,7 +43,7 @@ None of these has been reproduced with a control, and none has a test.
 - `restore-table` accepts its source as the target, and then brings back deleted records. A restore or rejoin does not compare the resulting records. One damaged salvage of a running site blocks a rejoin.
 - `backup create` of 0.3.1 fails against nodes of 0.3.0 with a decoding error. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
 - A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted.
-- `ReturnTracker` and `as_of` use the coordinator's own clock. `SiteClock` trusts announcements that were queued during a pause.
+- `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly. `SiteClock` trusts announcements that were queued during a pause.
 - The reference model of reverts covers registers, elements, objects, counters and forms, but not the marks of deletes. Those are compared only with the record before the job. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
 - Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
 
@@ -177,7 +176,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 - 5 x 40 nodes [did not hold the peak](five-sites-of-40.md#what-remains). Why their shards were 65% busy at 300,000 operations/s is unknown, and the comparison after the kills did not finish. 750,000/s was not tried on warm nodes with the fixes.
 - A site of 105 nodes collapsed from cold. The [causes that we found](overloaded-large-site.md) are changed, but no site of over 40 nodes has run since.
-- Two [extremely slow replicas](bugs/two-slow-replicas-stall-site.md) of one partition stall a site, and the reads of the hottest key are not spread.
+- Beside two [extremely slow replicas](bugs/two-slow-replicas-stall-site.md) of one partition, a site's lag still reaches 19 s during their checkpoints. The reads of the hottest key are not spread.
 - Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request [double from 9 to 40 nodes](large-sites.md#cost-by-site-size), and grow another 1.7x to 100.
 - With 256 partitions at saturation, remote visibility had a [p99 of up to 1.0 s](stream-cost.md#results). Epochs were shortened afterward, but not measured again on processes.
