@@ -196,7 +196,7 @@ final class Baseline {
   }
 
   /** For a total, returns whether it has increments from before the read that are not removed. */
-  private boolean existedAtRead(Entry entry) {
+  boolean existedAtRead(Entry entry) {
     if (entry.isFloor() || context == null || entry.getDot().isCoveredBy(context.getFrontier())) {
       return !entry.isFloor();
     }

@@ -476,12 +476,16 @@ final class CounterHistory {
   List<Entry> listForeignBases(List<Range> resetRanges) {
     Map<EntryName, Entry> bases = new LinkedHashMap<>();
     Set<EntryName> discarded = new HashSet<>();
+    Set<EntryName> reverted = new HashSet<>();
     List<Span> removedSpans = new ArrayList<>();
     for (Change change : changes) {
       Slot slot = change.slot();
       Entries.filter(slot.before(), Counters::isBase)
           .forEach(base -> bases.put(EntryName.of(base), base));
-      if (change.step().role != Role.REVERT && !slot.isIncrement()) {
+      if (change.step().role == Role.FOREIGN
+          && change.step().write.operation() == Operation.REVERT) {
+        slot.listRemoved().forEach(entry -> reverted.add(EntryName.of(entry)));
+      } else if (change.step().role != Role.REVERT && !slot.isIncrement()) {
         listRemovedRanges(slot).forEach(range -> removedSpans.add(range.toSpan()));
         if (change.step().role == Role.FOREIGN || history.isBlocked(change)) {
           slot.listRemoved().forEach(entry -> discarded.add(EntryName.of(entry)));
@@ -492,6 +496,7 @@ final class CounterHistory {
         reset -> reset.listRemoved().forEach(entry -> discarded.remove(EntryName.of(entry))));
     List<Entry> stored = Entries.filter(current, Counters::isBase);
     stored.forEach(base -> bases.put(EntryName.of(base), base));
+    bases.keySet().removeAll(reverted);
     // A restored assignment has restored increments, which the terms of a base do not name.
     bases.values().removeIf(base -> history.isJobEntry(base) || hasRead(base, restoredDots));
     // A base replaces those whose increments its number includes. But if it has read the job's

@@ -48,6 +48,13 @@ final class CounterRevert {
     List<Range> resetRanges = counter.listResetRanges();
     cancelIncrements(resetRanges);
     boolean hasJobEntries = !removals.stream().allMatch(Counters::isSubtraction);
+    if (hasJobEntries) {
+      // A rejoin can split off all remaining increments of a run, whose total would display 0.
+      counter.listCurrentRuns().stream()
+          .filter(Range::isEmpty)
+          .map(Range::total)
+          .forEach(removals::add);
+    }
     if (counter.hasUnblockedReset()) {
       removals.addAll(Entries.filter(current, counter::isRestoredAssignment));
     }
@@ -319,6 +326,9 @@ final class CounterRevert {
     countedIds.addAll(Counters.collectIdempotentFloors(applyPlan(totals)).keySet());
     List<Entry> assignments = new ArrayList<>();
     List<Entry> bases = counter.listForeignBases(resetRanges);
+    history
+        .listForeignCancellations(EntryKey.appendKind(path, EntryKey.COUNTER))
+        .forEach(cancellation -> cancellation.applyTo(bases));
     // A rejoin does not rename the runs in the history's bases.
     counter.createCancellation(Increment::run, removals).applyTo(bases);
     for (Entry former : bases) {

@@ -101,7 +101,12 @@ final class ExistenceRevert {
   private boolean hasDeletedForeignRecord(Step delete) {
     return delete.hasRemovedForeignValue
         || history.listSteps(Role.JOB).stream()
-            .noneMatch(step -> step.hasAdded(Existence.CREATION) && delete.hasObserved(step));
+            .filter(step -> step.hasAdded(Existence.CREATION) && delete.hasObserved(step))
+            .allMatch(
+                creation ->
+                    foreignUpdates.stream()
+                        .anyMatch(
+                            update -> update.hasObserved(creation) && !update.hasObserved(delete)));
   }
 
   private boolean isJobEntry(Entry entry) {

@@ -1,5 +1,8 @@
 package io.curie.crdt;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import io.curie.crdt.RevertPlanner.StoredWrite;
 import io.curie.crdt.Slot.EntryName;
 import io.curie.protocol.HistoryEntry.Operation;
@@ -48,6 +51,8 @@ final class JobHistory {
     /** The id of the job's oldest write that a revert has read. */
     @Nullable String oldestWriteId;
 
+    List<Entry> removedBlanks = List.of();
+
     /** Null in an entry of format version 4. */
     @Nullable Slot existence;
 
@@ -95,6 +100,8 @@ final class JobHistory {
 
   /** By slot, what the job or its reverts left there, and a write without an entry has removed. */
   private final Map<ByteBuffer, List<Entry>> lostEntries = new HashMap<>();
+
+  private final ListMultimap<ByteBuffer, Entry> foreignCancellations = ArrayListMultimap.create();
 
   private final LaterEdits laterEdits = new LaterEdits();
 
@@ -165,6 +172,13 @@ final class JobHistory {
     return changesBySlot;
   }
 
+  /**
+   * Returns what the reverts of other jobs have cancelled in the counter with the slot {@code key}.
+   */
+  List<Cancellation> listForeignCancellations(byte[] key) {
+    return Lists.transform(foreignCancellations.get(ByteBuffer.wrap(key)), Cancellation::of);
+  }
+
   /** Returns the write that has added {@code entry}, or null if the job's had all observed it. */
   @Nullable Step findAuthor(Entry entry) {
     Step author = authors.get(EntryName.of(entry));
@@ -209,6 +223,10 @@ final class JobHistory {
     step.wasMarked = effect.details() != null && effect.details().wasMarked();
     step.existence = effect.findExistence();
     step.oldestWriteId = effect.details() == null ? null : effect.details().oldestWriteId();
+    if (step.role == Role.JOB && effect.details() != null) {
+      step.removedBlanks = effect.details().removedBlanks();
+      remainingEntryCount -= step.removedBlanks.size();
+    }
     for (Slot slot : effect.listSlots()) {
       if (step.role == Role.JOB && slot.pathLength() > 0) {
         fields.add(slot.getTopLevelPath());
@@ -216,6 +234,13 @@ final class JobHistory {
       }
       if (slot.pathLength() == 0 || fields.contains(slot.getTopLevelPath())) {
         addChange(new Change(step, slot));
+      }
+    }
+    if (step.role == Role.FOREIGN && effect.details() != null) {
+      for (Entry entry : effect.details().cancellations()) {
+        if (changesBySlot.containsKey(Slot.getKey(entry))) {
+          foreignCancellations.put(ByteBuffer.wrap(Slot.getKey(entry)), entry);
+        }
       }
     }
     if (step.role == Role.FOREIGN) {

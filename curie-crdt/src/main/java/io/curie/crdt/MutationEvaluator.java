@@ -311,10 +311,24 @@ final class MutationEvaluator {
     if (blankPath != null && replacedBlankPaths.add(ByteBuffer.wrap(blankPath))) {
       if (!TimedBlanks.hasOnlyTimedBlanks(reader, blankPath)) {
         baseline.checkIsFullyRead(blankPath);
+        checkBlankWasRead(blankPath);
       }
       TimedBlanks.clearField(reader, delta, blankPath);
     }
     return blankPath != null;
+  }
+
+  /** A writer that has read the values which a later blank hides does not mean to remove them. */
+  private void checkBlankWasRead(byte[] path) {
+    List<Entry> entries = Entries.filter(reader.list(path), entry -> !entry.isFloor());
+    Field blank =
+        new Field(hiddenObjects.listVisibleEntries(path), path.length).getDisplayedValue();
+    if (!delta.isObserved(blank.entries().getFirst())
+        && TimedBlanks.selectOthers(entries).stream().anyMatch(baseline::existedAtRead)) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "update edits a field that a blank has superseded since its read; read the record again");
+    }
   }
 
   /** Returns the ancestor of {@code path}, or optionally that field itself, that is blank. */

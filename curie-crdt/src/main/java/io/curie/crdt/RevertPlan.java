@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ record RevertPlan(
 
   /** The stamp of an added entry that has no former one. */
   static final Stamp UNTIMED_STAMP = new Stamp(new Dot(Actor.MAX_SITE_COUNT, 1), 0);
+
+  /** The stamp of a resolution, which discards the blank that the plan restores in its field. */
+  static final Stamp LAST_STAMP = new Stamp(UNTIMED_STAMP.dot(), Stamp.TIME_MASK);
 
   record Removal(byte[] key, Dot dot, int ordinal) {
     static Removal of(Entry entry) {
@@ -143,16 +147,23 @@ record RevertPlan(
     List<Delta> deltas = new ArrayList<>(List.of(createRemovalDelta(record, added, stamp)));
     deltas.removeIf(Delta::isEmpty);
     int deltaCount = deltas.size() + timedRestorations.size();
+    Map<byte[], Entry> blanksByPath = new TreeMap<>(Arrays::compareUnsigned);
     timedRestorations.forEach(
         (former, group) -> {
           var dot = new Dot(firstDot.actor(), firstDot.sequence() + deltas.size());
-          var restored = new Stamp(dot, former.timestampMillis());
+          var restored =
+              new Stamp(
+                  dot,
+                  getKind(group.getFirst()) == EntryKey.RESOLUTION ? 0 : former.timestampMillis());
           List<Entry> entries =
               group.stream()
                   .map(each -> createEntry(each, restored))
                   .map(entry -> addRevertDots(entry, deltas.size(), deltaCount))
+                  .map(entry -> completeResolution(entry, blanksByPath))
                   .sorted()
                   .toList();
+          Entries.filter(entries, TimedBlanks::isTimedBlank)
+              .forEach(blank -> blanksByPath.put(blank.copyPrefix(blank.pathLength()), blank));
           deltas.add(Delta.create(restored, VersionVector.EMPTY, List.of(), entries, List.of()));
         });
     return deltas;
@@ -168,6 +179,17 @@ record RevertPlan(
     List<Entry> added =
         counterEdits.stream().map(edit -> createEntry(edit, stamp)).sorted().toList();
     return List.of(delete, Delta.create(stamp, VersionVector.EMPTY, List.of(), added, List.of()));
+  }
+
+  private static Entry completeResolution(Entry entry, Map<byte[], Entry> blanksByPath) {
+    if (!entry.isResolution()) {
+      return entry;
+    }
+    Entry blank = Objects.requireNonNull(blanksByPath.get(entry.copyPrefix(entry.pathLength())));
+    return Entry.of(
+        entry.copyPrefix(entry.keyLength()),
+        TimedBlanks.encodeResolution(List.of(blank)),
+        entry.stamp());
   }
 
   private static Entry addRevertDots(Entry entry, int index, int deltaCount) {

@@ -182,11 +182,7 @@ public final class RevertPlanner {
     history.getChangesBySlot().forEach(this::planSlot);
     restoredValues.forEach(this::restoreValues);
     shareElementStamps();
-    // A discarded blank would go on refusing older messages.
-    removals.addAll(
-        Entries.filter(
-            record.getSuppressedEntries().entries(),
-            entry -> TimedBlanks.isTimedBlank(entry) && history.isJobEntry(entry)));
+    planDiscardedBlanks();
     planExistence();
     if (removals.isEmpty() && additions.isEmpty() && !createsRecord) {
       return null;
@@ -399,6 +395,40 @@ public final class RevertPlanner {
             entry.getKind() == EntryKey.ELEMENT
                 ? entry.withStamp(stamps.getOrDefault(ElementGroup.of(entry), entry.stamp()))
                 : entry);
+  }
+
+  /** A discarded blank refuses the messages that precede it, so it is undone like a value. */
+  private void planDiscardedBlanks() {
+    List<Entry> discarded = TimedBlanks.listDiscarded(record);
+    removals.addAll(Entries.filter(discarded, history::isJobEntry));
+    Map<byte[], Entry> blanksByPath = new TreeMap<>(Arrays::compareUnsigned);
+    for (Step step : history.listSteps(Role.JOB)) {
+      for (Entry blank : step.removedBlanks) {
+        if (!history.isJobEntry(blank) && !history.isBlocked(new Change(step, Slot.of(blank)))) {
+          blanksByPath.merge(
+              Slot.of(blank).getPath(),
+              blank,
+              BinaryOperator.maxBy(Comparator.comparing(Entry::stamp)));
+        }
+      }
+    }
+    List<Entry> values = blanksByPath.isEmpty() ? List.of() : additions.stream().sorted().toList();
+    blanksByPath.forEach(
+        (path, blank) -> {
+          // It returns only with the values that had replaced it, and so only once.
+          List<Entry> restored = Entries.selectPrefix(values, path);
+          if (!restored.stream().allMatch(Entry::isFloor)
+              && restored.stream().noneMatch(entry -> entry.compareKey(blank) == 0)
+              && Entries.selectPrefix(discarded, Slot.getKey(blank)).stream()
+                  .allMatch(history::isJobEntry)) {
+            additions.add(blank);
+            additions.add(
+                Entry.of(
+                    EntryKey.appendKind(path, EntryKey.RESOLUTION),
+                    DeltaBuilder.NO_VALUE,
+                    RevertPlan.LAST_STAMP));
+          }
+        });
   }
 
   private void planExistence() {

@@ -63,18 +63,34 @@ final class TimedBlanks {
       }
     }
     delta.clearNamed(registerKey, register -> !isTimedBlank(register));
+    List<Entry> blanks =
+        Entries.filter(
+            reader.list(registerKey), entry -> isTimedBlank(entry) && delta.isObserved(entry));
+    if (!blanks.isEmpty()) {
+      delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), encodeResolution(blanks));
+    }
+  }
+
+  /** Returns the value of a resolution entry that discards the {@code blanks} of one field. */
+  static byte[] encodeResolution(List<Entry> blanks) {
     VersionVector observed = VersionVector.EMPTY;
     Set<Source> discarded = new LinkedHashSet<>();
-    for (Entry register : reader.list(registerKey)) {
-      if (isTimedBlank(register) && delta.isObserved(register)) {
-        observed = observed.including(register.getDot());
-        discarded.add(Source.ofPath(register));
-      }
+    for (Entry blank : blanks) {
+      observed = observed.including(blank.getDot());
+      discarded.add(Source.ofPath(blank));
     }
-    if (!discarded.isEmpty()) {
-      delta.add(
-          EntryKey.appendKind(path, EntryKey.RESOLUTION),
-          new Resolution(observed, discarded, List.of(), Set.of()).toBytes());
-    }
+    return new Resolution(observed, discarded, List.of(), Set.of()).toBytes();
+  }
+
+  static List<Entry> listDiscarded(CrdtRecord record) {
+    return Entries.filter(record.getSuppressedEntries().entries(), TimedBlanks::isTimedBlank);
+  }
+
+  /** Returns the discarded blanks of {@code oldRecord} that {@code newRecord} does not store. */
+  static List<Entry> listRemoved(CrdtRecord oldRecord, CrdtRecord newRecord) {
+    return Entries.filter(
+        Slot.subtract(listDiscarded(oldRecord), listDiscarded(newRecord)),
+        blank ->
+            newRecord.openReader().list(Slot.getKey(blank)).stream().noneMatch(blank::hasSameId));
   }
 }

@@ -37,6 +37,8 @@ record WriteEffect(
    * @param unchanged the sorted entries of the unchanged slots that give the changed ones their
    *     meaning: those of the record's existence, of a conflict, and of a replaced object
    * @param oldestWriteId for a revert, the id of the oldest write of the job that it has read
+   * @param removedBlanks the discarded {@link TimedBlanks} that the write has removed
+   * @param cancellations the {@link Cancellation} entries of a revert, which no slot lists
    * @param discardedValues those of the whole record, before or after the write
    */
   record Details(
@@ -44,6 +46,8 @@ record WriteEffect(
       List<byte[]> discardedPaths,
       List<Entry> unchanged,
       @Nullable String oldestWriteId,
+      List<Entry> removedBlanks,
+      List<Entry> cancellations,
       DiscardedValues discardedValues) {}
 
   /** Reports an effect with more entries than its reader may hold. */
@@ -129,8 +133,18 @@ record WriteEffect(
             EntryKey.sortPrefixes(discardedPaths),
             unchanged,
             oldestWriteId,
+            TimedBlanks.listRemoved(oldRecord, newRecord),
+            oldestWriteId == null ? List.of() : listCancellations(deltas),
             DiscardedValues.collect(oldRecord, newRecord));
     return new WriteEffect(effect.before, effect.after, effect.clearedPrefixes, details);
+  }
+
+  private static List<Entry> listCancellations(List<Delta> deltas) {
+    return deltas.stream()
+        .flatMap(delta -> delta.listEntries().stream())
+        .filter(Counters::isCancellation)
+        .sorted()
+        .toList();
   }
 
   /** Returns the changed fields whose values do not follow from their changed slots. */
@@ -190,7 +204,11 @@ record WriteEffect(
   long getSizeBytes() {
     return (long) Fragments.estimateSize(before)
         + Fragments.estimateSize(after)
-        + (details == null ? 0 : Fragments.estimateSize(details.unchanged));
+        + (details == null
+            ? 0
+            : Fragments.estimateSize(details.unchanged)
+                + Fragments.estimateSize(details.removedBlanks)
+                + Fragments.estimateSize(details.cancellations));
   }
 
   /** {@code sequences} must cover the dot of each entry. */
@@ -204,6 +222,8 @@ record WriteEffect(
       writer.writeList(details.discardedPaths, (path, output) -> output.writeBytes(path));
       Fragments.encodeList(details.unchanged, sequences, writer, tables);
       writer.writeNullable(details.oldestWriteId, (id, output) -> output.writeString(id));
+      Fragments.encodeList(details.removedBlanks, sequences, writer, tables);
+      Fragments.encodeList(details.cancellations, sequences, writer, tables);
       details.discardedValues.encode(writer);
     }
     return writer.toByteArray();
@@ -222,6 +242,8 @@ record WriteEffect(
                 reader.readList(ByteReader::readBytes),
                 decodeEntries(reader, sequences, maxEntryCount - before.size() - after.size()),
                 reader.readNullable(ByteReader::readString),
+                decodeEntries(reader, sequences, maxEntryCount),
+                decodeEntries(reader, sequences, maxEntryCount),
                 DiscardedValues.decode(reader))
             : null;
     return new WriteEffect(before, after, clearedPrefixes, details);

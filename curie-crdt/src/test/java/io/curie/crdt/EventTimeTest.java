@@ -32,7 +32,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
 final class EventTimeTest {
@@ -359,21 +358,20 @@ final class EventTimeTest {
           }
           if (site.hasWriteOf("job")) {
             site.revert("job");
+            assertThat(site.planRevert("job").mutation()).isNull();
+            assertThat(site.getFields()).isEqualTo(expected.readFields());
+            assertThat(site.read().conflicts()).isEmpty();
           }
 
           for (int count = 0; count < 10; count++) {
             Message next = createMessage(source, "lab", 1 + random.nextInt(9), random);
-            ErrorCode error = send(site.replica.copy(), next.day, next.update.get());
-            // See revertRestoresTheTimeOfADiscardedBlank.
-            if (error != null || expected.record.getSuppressedEntries().isEmpty()) {
-              assertThat(error).isEqualTo(send(expected.copy(), next.day, next.update.get()));
-            }
+            assertThat(send(site.replica.copy(), next.day, next.update.get()))
+                .isEqualTo(send(expected.copy(), next.day, next.update.get()));
           }
         });
   }
 
   @Test
-  @ExpectedToFail("The history does not list the discarded values that a write removes")
   void revertRestoresTheTimeOfADiscardedBlank() {
     var site = new HistoryReplica(0);
     tryUpdate(site, null, new Message(5, () -> builder().set("lab", null), null));

@@ -11,6 +11,7 @@ import static io.curie.crdt.EventTimeTest.getTime;
 import static io.curie.crdt.EventTimeTest.send;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.EventTimeTest.Source;
 import io.curie.protocol.RecordBody;
@@ -173,5 +174,24 @@ final class RetractionTest {
 
     assertThat(east.listEntries(Restriction.NONE).getFirst().changes().getFirst().before())
         .containsExactly(Value.NULL, Value.from(REPORT));
+  }
+
+  @Test
+  void editRemovesNoValueThatARetractionHasHiddenSinceItsRead() {
+    send(siteA, 3, builder().add("lab", "pcr"));
+    ReadContext read = siteA.getContext();
+    send(siteB, 7, builder().set("lab", null));
+    siteA.join(siteB);
+
+    assertThatThrownBy(() -> siteA.write(createTimedAdd(), read))
+        .hasMessageContaining("since its read");
+
+    siteA.write(createTimedAdd(), siteA.getContext());
+    assertThat(siteA.read().fields().get(LAB)).isEqualTo(Value.from(List.of("culture")));
+  }
+
+  private static Mutation createTimedAdd() {
+    return Mutation.of(
+        builder().add("lab", "culture").eventTime(getTime(9)).build(), Mutation.Protection.TYPES);
   }
 }

@@ -242,6 +242,11 @@ final class RevertPropertyTest {
   }
 
   @Test
+  void revertsOfTwoJobsMatchTheModel() {
+    runClusters(3000, cluster -> new ModelRun(cluster, "form").checkTwoJobs());
+  }
+
+  @Test
   void matchesTheModel() {
     runClusters(9000, cluster -> new ModelRun(cluster).checkRevert(/* isRejoined= */ false));
   }
@@ -280,6 +285,7 @@ final class RevertPropertyTest {
     /** The values of the members of whole objects. */
     private final Set<Long> wholeValues = new HashSet<>();
 
+    private String job = JOB;
     private int valueCount;
 
     ModelRun(Cluster cluster) {
@@ -353,6 +359,32 @@ final class RevertPropertyTest {
                     .filter(wholeValues::contains)
                     .distinct())
             .hasSizeLessThan(2);
+      }
+    }
+
+    /** Two jobs send increments and forms, and are reverted in turn or in two sites at once. */
+    void checkTwoJobs() {
+      List<String> jobs = List.of(JOB, "other");
+      cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
+      convergeAll();
+      for (int count = random.nextInt(14); count > 0; count--) {
+        job = cluster.choose(jobs);
+        write(random.nextInt(SITE_COUNT), random.nextInt(3) > 0, /* mayReset= */ false);
+        converge(random.nextInt(SITE_COUNT), random.nextInt(SITE_COUNT));
+      }
+      convergeAll();
+      boolean isConcurrent = random.nextBoolean();
+      for (int round = 0; round < 2; round++) {
+        for (int index = 0; index < jobs.size(); index++) {
+          HistoryReplica site = cluster.sites.get(isConcurrent ? index : 0);
+          if (site.hasWriteOf(jobs.get(index))) {
+            cluster.trace.add("revert " + site.revert(jobs.get(index)));
+          }
+        }
+        Set<Long> expected = model.listValues(slot);
+        // The subtractions of two jobs leave their common run as 0.
+        assertThat(listConvergedValues())
+            .isIn(expected, expected.isEmpty() ? Set.of(0L) : expected);
       }
     }
 
@@ -495,7 +527,7 @@ final class RevertPropertyTest {
         edits = createEdits(kind, readNumber + value);
       }
       var edit = new Mutation.Edit(edits, false, Requirement.NONE, Protection.TYPES);
-      if (cluster.tryWrite(site, isJob ? JOB : null, edit, read.context)) {
+      if (cluster.tryWrite(site, isJob ? job : null, edit, read.context)) {
         for (String name : slots) {
           var write = new RevertModel.Write(name, kind, value, readNumber, isJob, known, observed);
           received.get(site).set(model.addWrite(write));

@@ -507,6 +507,36 @@ final class RevertScenarioTest {
     assertFields(east, Map.of("count", 13));
   }
 
+  @Test
+  void liftsTheMarkOfAnEditedRecordThatAJobOfFormatVersion4HasCreatedAndDeleted() {
+    east.isVersion4 = true;
+    save(east, JOB, builder().set("name", "Ann"), null);
+    ReadContext read = east.replica.getContext();
+    save(east, null, builder().set("phone", 1), null);
+    east.write(JOB, Mutation.DELETE, read);
+    east.isVersion4 = false;
+
+    east.revert(JOB);
+
+    assertFields(east, Map.of("phone", 1));
+    assertThat(east.read().deletedConcurrently()).isFalse();
+    assertThat(east.planRevert(JOB).mutation()).isNull();
+  }
+
+  @Test
+  void removesACounterWhoseRunARejoinHasSplitAtItsFloor() {
+    save(east, null, builder().set("name", "Ann").increment("count", 5), null);
+    east.converge(west);
+    ReadContext read = east.replica.getContext();
+    save(east, JOB, builder().increment("count", 1), null);
+    save(east, null, builder().unset("count"), read);
+    west.rejoin(east, Actor.getSalvageActor(east.replica.actor));
+
+    west.revert(JOB);
+
+    assertFields(west, Map.of("name", "Ann"));
+  }
+
   private void createMarkedRecord() {
     save(east, null, builder().set("name", "Ann"), null);
     ReadContext read = east.replica.getContext();
