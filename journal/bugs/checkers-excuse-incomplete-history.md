@@ -5,4 +5,4 @@
 - **Cause:** The fix that reports lost history let both take a site's loss for a loss of entries.
 - **Fix:** `curie check` accepts a site in `pending_sites` only if an acknowledged write of that site, from before its rebuild, lacks its entry in some key, and accepts that missing entry only if every site reports it. The simulator decides for each partition. It also accepts a gap that a catch-up from the lost incarnation had left open, which `HistoryLossDetector` sees in the messages, because no site can tell that such a gap had no entries.
 - **Cost:** `curie check` does not see gaps. It would report a violation if a site were destroyed with an open gap that holds none of the checked entries.
-- **Tests:** `AuditWorkloadTest.acceptsAnIncompleteHistoryOnlyAfterALoss`. With `HistoryExecutor` changed to list every retired incarnation as pending, the simulator's seed 0 with the site operation `RETIREMENT` now fails.
+- **Tests:** `AuditWorkloadTest.acceptsAnIncompleteHistoryOnlyAfterALoss`. That change had dropped the final check of `complete`, which `rejectsAWrongMarkOfCompleteness` now requires. With `HistoryExecutor` changed to list every retired incarnation as pending, the simulator's seed 0 with the site operation `RETIREMENT` now fails.

@@ -262,7 +262,8 @@ public final class ControlPlane implements EpochService {
     }
     switch (message) {
       case RegisterRequest request -> {
-        RegisterResponse response = registerMember.handleRequest(request);
+        RegisterResponse response =
+            registerMember.handleRequest(request, environment.siteClock().getWallMillis());
         if (response != null) {
           environment.network().send(source, response);
         }

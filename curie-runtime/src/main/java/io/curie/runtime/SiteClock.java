@@ -1,7 +1,11 @@
 package io.curie.runtime;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wall time on which most of a site's nodes agree. Whatever expires, or is stamped with a time
@@ -12,7 +16,18 @@ import java.util.concurrent.TimeUnit;
 public final class SiteClock implements Clock {
   public static final Duration TOLERANCE = Duration.ofMinutes(1);
 
+  /** For how long announcements must agree on an earlier time before it is adopted. */
+  private static final long CONFIRMATION_MILLIS = 2000;
+
+  /** An announced origin that is earlier than this clock's, and when it was first received. */
+  private record Candidate(long originMillis, long receivedMillis) {}
+
   private final Clock nodeClock;
+
+  /** The origins of other nodes' clocks, until this one is confirmed. */
+  private final Map<Integer, Long> originsByNode = new HashMap<>();
+
+  private @Nullable Candidate candidate;
   private boolean isConfirmed;
 
   /** The site's time when the monotonic clock was 0. */
@@ -22,10 +37,61 @@ public final class SiteClock implements Clock {
     this.nodeClock = nodeClock;
   }
 
-  /** Records that the site's time is now {@code siteMillis}. */
+  /**
+   * Records that the site's time was {@code siteMillis} when an announcement was sent. A delay, as
+   * in a queue during a pause, makes that time too early. So a much earlier time counts only once
+   * announcements have kept pace with the monotonic clock, which a draining queue does not.
+   */
   public void synchronize(long siteMillis) {
+    long nowMillis = getMonotonicMillis();
+    long announcedOrigin = siteMillis - nowMillis;
+    long knownOrigin = isConfirmed ? originMillis : nodeClock.getWallMillis() - nowMillis;
+    if (announcedOrigin < knownOrigin - TOLERANCE.toMillis()) {
+      if (candidate == null
+          || Math.abs(announcedOrigin - candidate.originMillis) > CONFIRMATION_MILLIS / 2) {
+        candidate = new Candidate(announcedOrigin, nowMillis);
+      }
+      if (nowMillis - candidate.receivedMillis < CONFIRMATION_MILLIS) {
+        return;
+      }
+    }
+    candidate = null;
     isConfirmed = true;
-    originMillis = siteMillis - getMonotonicMillis();
+    originMillis = announcedOrigin;
+    originsByNode.clear();
+  }
+
+  /**
+   * Records that the {@link #getWallMillis} of the site's node {@code nodeId} is {@code
+   * wallMillis}.
+   */
+  public void recordNodeTime(int nodeId, long wallMillis) {
+    if (!isConfirmed) {
+      originsByNode.put(nodeId, wallMillis - getMonotonicMillis());
+    }
+  }
+
+  /**
+   * Returns {@link #getWallMillis}, or before the confirmation the earliest time of any node that
+   * this one has heard. Only what has expired at this time has certainly expired.
+   */
+  public long getEarliestMillis() {
+    return selectTime(Math::min);
+  }
+
+  /** Is the opposite bound to {@link #getEarliestMillis}. */
+  public long getLatestMillis() {
+    return selectTime(Math::max);
+  }
+
+  private long selectTime(LongBinaryOperator selector) {
+    long selectedMillis = getWallMillis();
+    if (!isConfirmed) {
+      for (long origin : originsByNode.values()) {
+        selectedMillis = selector.applyAsLong(selectedMillis, origin + getMonotonicMillis());
+      }
+    }
+    return selectedMillis;
   }
 
   /** Returns false until this process has learned the site's time. It uses its own until then. */

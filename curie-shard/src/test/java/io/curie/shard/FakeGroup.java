@@ -129,7 +129,7 @@ final class FakeGroup {
         long maxQueueNanos,
         long catalogEpoch,
         Consumer<ApplyResult> callback) {
-      WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0))).write();
+      WriteCommand command = ((Command.Write) Command.fromBytes(encoded.toLogEntry(0, 0))).write();
       site.proposalCount++;
       if (!isLeader() || site.proposalCount > site.maxProposalCount) {
         callback.accept(new ApplyResult.NotLeader());

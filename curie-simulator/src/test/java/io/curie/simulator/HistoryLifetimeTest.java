@@ -92,9 +92,6 @@ final class HistoryLifetimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "of two clocks that disagree, neither is known to be right after a start",
-      withExceptions = AssertionError.class)
   void wrongClockLosesNoHistoryIfOnlyTwoNodesStart() {
     for (SimulatedNode slowNode : nodes.subList(0, 2)) {
       nodes.stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::crash);
@@ -107,6 +104,31 @@ final class HistoryLifetimeTest {
     site.runSeconds(10);
 
     keys.forEach(key -> assertThat(readHistory(key)).hasSize(2));
+  }
+
+  @ParameterizedTest(name = "offsetDays={0}")
+  @ValueSource(ints = {-40, 40})
+  void wrongClockLosesAndHidesNoBatchIfOnlyTwoNodesStart(int offsetDays) {
+    Update update = Update.builder().increment("count", 1).build();
+    List<Request.RecordWrite> writes =
+        keys.stream()
+            .<Request.RecordWrite>map(key -> new Request.UpdateRecord(TABLE, key, update, null))
+            .toList();
+    for (SimulatedNode wrongNode : nodes.subList(0, 2)) {
+      nodes.stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::crash);
+      nodes.forEach(
+          node -> node.setClockOffset(Duration.ofDays(node.equals(wrongNode) ? offsetDays : 0)));
+      nodes.subList(0, 2).forEach(SimulatedNode::start);
+      site.runSeconds(20);
+      call(new Request.Bulk(TABLE, writes, null, /* isAtomic= */ true));
+      writes.forEach(
+          write -> call(new Request.Bulk(TABLE, List.of(write), null, /* isAtomic= */ true)));
+      keys.forEach(key -> assertThat(readHistory(key)).hasSize(2 * nodes.indexOf(wrongNode) + 2));
+    }
+    nodes.getLast().start();
+    site.runSeconds(10);
+
+    keys.forEach(key -> assertThat(readHistory(key)).hasSize(4));
   }
 
   @Test

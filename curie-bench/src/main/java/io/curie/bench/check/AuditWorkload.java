@@ -28,8 +28,8 @@ final class AuditWorkload {
   /** A write of the unique {@code value}, which is null for an erasure. */
   record Write(int site, String key, @Nullable String value, Outcome outcome, long startMicros) {}
 
-  /** What one site returns for one key. */
-  record SiteHistory(List<JsonNode> entries, Set<String> pendingSites) {}
+  /** What one site returns for one key. It is complete if each of its pages says so. */
+  record SiteHistory(List<JsonNode> entries, Set<String> pendingSites, boolean isComplete) {}
 
   record KeyHistory(String key, Collection<Write> writes, List<SiteHistory> histories) {}
 
@@ -106,12 +106,14 @@ final class AuditWorkload {
       throws IOException, InterruptedException {
     JsonNode pages =
         session.fetchPages(List.of(Call.of(Call.Kind.HISTORY, Table.AUDITS, key))).requireBody();
+    List<JsonNode> completeMarks = pages.findValues("complete");
     return new SiteHistory(
         pages.findValues("entries").stream().flatMap(JsonNode::valueStream).toList(),
         pages.findValues("pending_sites").stream()
             .flatMap(JsonNode::valueStream)
             .map(JsonNode::asText)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        !completeMarks.isEmpty() && completeMarks.stream().allMatch(JsonNode::asBoolean));
   }
 
   /**
@@ -125,6 +127,12 @@ final class AuditWorkload {
     keys.forEach(key -> lostSites.addAll(checkKey(key, mayBeLost, findings)));
     for (KeyHistory key : keys) {
       for (SiteHistory history : key.histories()) {
+        findings.check(
+            Guarantee.HISTORY,
+            history.isComplete() == history.pendingSites().isEmpty(),
+            () ->
+                "key=%s has complete=%s with pending_sites=%s"
+                    .formatted(key.key(), history.isComplete(), history.pendingSites()));
         findings.check(
             Guarantee.HISTORY,
             lostSites.containsAll(history.pendingSites()),

@@ -77,6 +77,23 @@ final class AuditWorkloadTest {
     assertThat(hasViolation(keys, isRebuilt)).isEqualTo(isViolated);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "incomplete without a cause, a, '', false",
+    "complete despite a loss, '', site0, true"
+  })
+  void rejectsAWrongMarkOfCompleteness(
+      String scenario, String values, String pendingSites, boolean isComplete) {
+    SiteHistory history = createHistory(values, pendingSites);
+    var key =
+        new KeyHistory(
+            "k",
+            List.of(new AuditWorkload.Write(0, "k", "a", Outcome.OK, 0)),
+            List.of(new SiteHistory(history.entries(), history.pendingSites(), isComplete)));
+
+    assertThat(hasViolation(List.of(key), /* isRebuilt= */ true)).isTrue();
+  }
+
   private static boolean hasViolation(List<KeyHistory> keys, boolean isRebuilt) {
     var findings = new Findings();
     AuditWorkload.checkKeys(keys, _ -> isRebuilt, findings);
@@ -86,7 +103,8 @@ final class AuditWorkloadTest {
   private static SiteHistory createHistory(String values, String pendingSites) {
     return new SiteHistory(
         createEntries(values),
-        Set.copyOf(Splitter.on(' ').omitEmptyStrings().splitToList(pendingSites)));
+        Set.copyOf(Splitter.on(' ').omitEmptyStrings().splitToList(pendingSites)),
+        pendingSites.isEmpty());
   }
 
   private static List<JsonNode> createEntries(String values) {

@@ -200,6 +200,7 @@ public final class RegisterClient {
       return;
     }
     if (response instanceof RegisterReply reply && reply.round() == current.id) {
+      environment.siteClock().recordNodeTime(source.node(), reply.wallMillis());
       recordReply(current, current.config.members().indexOf(source.node()), reply);
       evaluateRound(current);
     } else if (response instanceof RegisterMismatch mismatch && mismatch.round() == current.id) {
@@ -249,7 +250,8 @@ public final class RegisterClient {
     for (int index = 0; index < current.numbers.length; index++) {
       int node = current.config.members().get(index);
       if (node == address.node() && address.shard() == 0) {
-        if (localMember.handleRequest(request) instanceof RegisterReply reply) {
+        if (localMember.handleRequest(request, environment.siteClock().getWallMillis())
+            instanceof RegisterReply reply) {
           recordReply(current, index, reply);
         }
       } else if ((memberBits & 1 << index) != 0) {

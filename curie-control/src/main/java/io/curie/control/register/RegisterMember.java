@@ -37,7 +37,7 @@ public final class RegisterMember {
   }
 
   /** Returns the response to {@code request}, or null if this member cannot answer it. */
-  public @Nullable RegisterResponse handleRequest(RegisterRequest request) {
+  public @Nullable RegisterResponse handleRequest(RegisterRequest request, long wallMillis) {
     if (!isServing
         || epoch == null
         || config == null
@@ -52,6 +52,7 @@ public final class RegisterMember {
       writeEpoch(request.epoch());
     }
     boolean isKnown = epoch.number() <= request.knownNumber();
-    return new RegisterReply(request.round(), epoch.number(), isKnown ? null : epoch);
+    return new RegisterReply(
+        request.round(), epoch.number(), isKnown ? null : epoch, Math.max(0, wallMillis));
   }
 }

@@ -27,9 +27,12 @@ public sealed interface RegisterMessage extends ControlMessage {
       @Nullable Epoch epoch)
       implements RegisterMessage {}
 
-  /** The number of the member's epoch, and its body unless the client knows it. */
+  /**
+   * The number of the member's epoch, and its body unless the client knows it. {@code wallMillis}
+   * is the time of its {@link io.curie.runtime.SiteClock}.
+   */
   @Tag(1)
-  record RegisterReply(@Fixed int round, long number, @Nullable Epoch epoch)
+  record RegisterReply(@Fixed int round, long number, @Nullable Epoch epoch, long wallMillis)
       implements RegisterResponse {}
 
   /** The member has a newer configuration than the request named. */

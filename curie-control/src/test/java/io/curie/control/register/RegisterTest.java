@@ -68,7 +68,8 @@ final class RegisterTest {
         client.receive(source, response);
         return;
       }
-      RegisterResponse response = member.handleRequest((RegisterRequest) message);
+      RegisterResponse response =
+          member.handleRequest((RegisterRequest) message, /* wallMillis= */ 0);
       if (response != null && responseDelay.isZero()) {
         environment.network().send(source, response);
       } else if (response != null) {

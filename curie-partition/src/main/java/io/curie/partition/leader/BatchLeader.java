@@ -85,7 +85,10 @@ public final class BatchLeader {
       BatchCommand command, long deadlineNanos, long catalogEpoch, Consumer<ApplyResult> callback) {
     var write =
         new PendingWrite(
-            _ -> new Command.Batch(command).toBytes(), deadlineNanos, catalogEpoch, callback);
+            (_, latestMillis) -> encodeCommand(command, latestMillis),
+            deadlineNanos,
+            catalogEpoch,
+            callback);
     if (isClosed) {
       write.complete(new ApplyResult.NotLeader());
     } else if (group.isBlockedByFullDisk() || !(group.hasDiskSpace() || mayUseReserve(command))) {
@@ -105,11 +108,19 @@ public final class BatchLeader {
     } else {
       // It creates no delta, so it needs neither the current epoch nor a branch.
       group.propose(
-          write.command().toLogEntry(0),
+          write.command().toLogEntry(0, 0),
           command instanceof BatchCommand.Probe(WriteId attempt)
               ? write.withCallback(result -> write.complete(checkHolds(attempt, result)))
               : write);
     }
+  }
+
+  private static byte[] encodeCommand(BatchCommand command, long latestMillis) {
+    return new Command.Batch(
+            command instanceof BatchCommand.Prepare(BatchIntent intent)
+                ? new BatchCommand.Prepare(intent.extendRetention(latestMillis))
+                : command)
+        .toBytes();
   }
 
   /** The steps that end an attempt are small, and release its keys and its epoch. */

@@ -299,7 +299,7 @@ final class HistoryPull {
   }
 
   private int getDay() {
-    return HistoryIndex.getDay(environment.siteClock().getWallMillis());
+    return HistoryIndex.getDay(environment.siteClock().getLatestMillis());
   }
 
   private long getNowNanos() {

@@ -5,7 +5,7 @@ import io.curie.control.api.EpochService;
 import io.curie.multiraft.Group;
 import io.curie.partition.state.ApplyResult;
 import io.curie.protocol.ErrorCode;
-import io.curie.runtime.Clock;
+import io.curie.runtime.SiteClock;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ProposalQueue {
   private record CheckedWrite(PendingWrite write, byte[] entry) {}
 
-  private final Clock clock;
+  private final SiteClock clock;
   private final EpochService epochs;
   private final Group<Optional<ApplyResult>> group;
   private final EpochGrant grant;
@@ -120,7 +120,7 @@ final class ProposalQueue {
 
   /** Adds a write for which the leader's latest epoch is known to be current. */
   void addCheckedWrite(PendingWrite write) {
-    byte[] entry = write.command().toLogEntry(clock.getWallMillis());
+    byte[] entry = write.command().toLogEntry(clock.getWallMillis(), clock.getLatestMillis());
     if (!group.hasLogCapacity(checkedBytes + entry.length)) {
       refuseAsOverloaded(write);
       return;

@@ -28,6 +28,19 @@ public record BatchIntent(
     return parts.stream().map(part -> part.write().key()).toList();
   }
 
+  /** Keeps the history entries from expiring early if the time is really {@code latestMillis}. */
+  public BatchIntent extendRetention(long latestMillis) {
+    int lagDays = WriteCommand.computeLagDays(timestampMillis, latestMillis);
+    if (lagDays == 0) {
+      return this;
+    }
+    List<Part> extended =
+        parts.stream()
+            .map(part -> new Part(part.index(), part.write().extendRetention(lagDays)))
+            .toList();
+    return new BatchIntent(attempt, home, priority, timestampMillis, extended, manifest);
+  }
+
   /** Returns whether this is the whole batch, which then needs no lock and no commit. */
   public boolean isWholeBatch() {
     return manifest != null && manifest.partitions().size() == 1;

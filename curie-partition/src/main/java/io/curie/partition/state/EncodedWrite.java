@@ -29,10 +29,15 @@ public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) implements L
 
   /** Returns the encoding of a {@link Command.Write}. */
   @Override
-  public byte[] toLogEntry(long timestampMillis) {
-    return new ByteWriter(bytes.length + 16)
+  public byte[] toLogEntry(long timestampMillis, long latestMillis) {
+    int lagDays = WriteCommand.computeLagDays(timestampMillis, latestMillis);
+    byte[] write =
+        lagDays == 0
+            ? bytes
+            : of(WriteCommandCodec.decode(new ByteReader(bytes)).extendRetention(lagDays)).bytes;
+    return new ByteWriter(write.length + 16)
         .writeByte(CommandCodec.WRITE_TAG)
-        .writeRaw(bytes)
+        .writeRaw(write)
         .writeSignedVarLong(timestampMillis)
         .toByteArray();
   }

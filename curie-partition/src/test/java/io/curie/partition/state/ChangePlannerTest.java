@@ -230,7 +230,7 @@ final class ChangePlannerTest implements ReplicaListener {
   private byte[] createEntry(Update.Builder update) {
     var id = new WriteId(new WriteId.Group(1, 1, 0), writeCount++, 0);
     var write = new WriteCommand(KEY, Mutation.of(update.build()), null, id);
-    byte[] entry = EncodedWrite.of(write).toLogEntry(-7);
+    byte[] entry = EncodedWrite.of(write).toLogEntry(-7, -7);
     assertThat(entry).isEqualTo(new Command.Write(write, -7).toBytes());
     return entry;
   }

@@ -104,7 +104,7 @@ public record HistoryExecutor(
       }
       Rows rows = call.tryRead(reader, this::collectRows, this);
       if (rows != null) {
-        long nowMillis = environment.siteClock().getWallMillis();
+        long nowMillis = environment.siteClock().getEarliestMillis();
         call.computeReply(rows.sizeBytes(), () -> renderRows(rows, nowMillis));
       }
     }
@@ -169,7 +169,7 @@ public record HistoryExecutor(
   /** Returns the sites whose history may still arrive, or is lost and would not have expired. */
   private List<String> listIncompleteSites(Partition replica, ReplicaRequest.HistoryScope scope) {
     HistoryView history = replica.getHistory();
-    int today = HistoryIndex.getDay(environment.siteClock().getWallMillis());
+    int today = HistoryIndex.getDay(environment.siteClock().getEarliestMillis());
     // A table whose history is turned off keeps its entries for a time that is no longer known.
     int firstDay = scope.retentionDays() == 0 ? 0 : today - scope.retentionDays();
     return listSites(
@@ -216,7 +216,7 @@ public record HistoryExecutor(
       return;
     }
     VersionVector sequences = replica.getSequences();
-    long nowMillis = environment.siteClock().getWallMillis();
+    long nowMillis = environment.siteClock().getEarliestMillis();
     List<String> lostSites = listIncompleteSites(replica, request.scope());
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
