@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryScenarioTest {
   private static final String MARKER = "q7Zr1xKw93Lm";
@@ -284,11 +283,45 @@ final class HistoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the sites do not know the jobs of the lost entries")
   void lostHistoryDoesNotAffectALaterJob() {
     loseHistory();
 
     assertLaterJobIsReverted();
+  }
+
+  @Test
+  void rebuiltSiteKnowsWhichJobsAreLost() {
+    loseHistory();
+    assertLaterJobIsReverted();
+    sites.awaitConvergence();
+
+    sites.cluster.wipeSite(2);
+    sites.cluster.getNodes(2).forEach(SimulatedNode::start);
+    sites.awaitConvergence();
+    SiteOperations.retireFormerIncarnations(sites.cluster, 2);
+    sites.runSeconds(20);
+
+    assertOnlyLostJobFails();
+  }
+
+  @Test
+  void restoredSitesKnowWhichJobsAreLost() {
+    loseHistory();
+    assertLaterJobIsReverted();
+
+    restoreAllSites(1);
+
+    assertOnlyLostJobFails();
+  }
+
+  private void assertOnlyLostJobFails() {
+    for (int site = 0; site < 3; site++) {
+      assertThat(sites.call(site, new RevertJob(TABLE, "later", true, null, 100, null)))
+          .isInstanceOfSatisfying(RevertPage.class, page -> assertThat(page.cursor()).isNull());
+      assertThat(sites.call(site, new RevertJob(TABLE, JOB, true, null, 100, null)))
+          .isInstanceOfSatisfying(
+              Response.Failure.class, failure -> assertThat(failure.message()).contains("is lost"));
+    }
   }
 
   private void loseHistory() {

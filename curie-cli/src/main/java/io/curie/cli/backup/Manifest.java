@@ -6,6 +6,9 @@ import io.curie.crdt.Version4HistoryDiff;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryGapCodec;
+import io.curie.partition.history.JobSet;
+import io.curie.partition.history.JobSetCodec;
+import io.curie.protocol.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +65,8 @@ public record Manifest(
    * @param feedPosition of the partition's change feed; null in a salvage, if the file omits staged
    *     history rows, and before version 4
    * @param isSparse whether a key without a row keeps the parent's record; otherwise it is empty
-   * @param missingHistory the ranges whose history the site lacked; null before version 5
+   * @param missingHistory the ranges whose history the site lacked, and then their jobs; null
+   *     before version 5
    */
   public record PartitionFile(
       int partition,
@@ -78,6 +82,15 @@ public record Manifest(
       return missingHistory == null
           ? List.of()
           : AdminArguments.openEncoded(missingHistory).readList(HistoryGapCodec::decode);
+    }
+
+    JobSet decodeMissingJobs() {
+      if (missingHistory == null) {
+        return JobSet.ALL;
+      }
+      ByteReader reader = AdminArguments.openEncoded(missingHistory);
+      var _ = reader.readList(HistoryGapCodec::decode);
+      return JobSetCodec.decode(reader);
     }
 
     VersionVector decodeSequences() {

@@ -70,7 +70,7 @@ final class PartitionReader implements Closeable {
   }
 
   HistoryCoverage getHistoryCoverage() {
-    return new HistoryCoverage(sequences, file.decodeMissingHistory());
+    return new HistoryCoverage(sequences, file.decodeMissingHistory(), file.decodeMissingJobs());
   }
 
   /** Returns the next record, or null once all are read and have the digest that the site gave. */

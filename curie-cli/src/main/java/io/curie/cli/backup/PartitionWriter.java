@@ -16,6 +16,8 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryGapCodec;
+import io.curie.partition.history.JobSet;
+import io.curie.partition.history.JobSetCodec;
 import io.curie.protocol.AdminOperation;
 import io.curie.storage.FileSync;
 import java.io.DataOutputStream;
@@ -135,6 +137,7 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
     }
     FileSync.syncPath(path);
     List<HistoryGap> missingHistory = page.missingHistory();
+    JobSet missingJobs = page.missingJobs();
     return new PartitionFile(
         partition,
         AdminArguments.encode(page.sequences()::encode),
@@ -145,7 +148,10 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
         // A hidden row becomes visible without a feed entry, so the next backup must read all.
         hasHiddenRows ? null : changes.feedPosition(),
         changes.keys() != null,
-        AdminArguments.encode(writer -> writer.writeList(missingHistory, HistoryGapCodec::encode)));
+        AdminArguments.encode(
+            writer ->
+                JobSetCodec.encode(
+                    missingJobs, writer.writeList(missingHistory, HistoryGapCodec::encode))));
   }
 
   /** A page of {@link BackupPage#MAX_ROW_COUNT} keys is never reported as the last one. */

@@ -7,6 +7,7 @@ import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryView;
+import io.curie.partition.history.JobSet;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest the sum of {@link #computeDigest} over the rows' whole records
  * @param lastKey the key after which the next page starts, or null if this page is the last
  * @param missingHistory the partition's {@link HistoryView#listMissingRanges}
+ * @param missingJobs those of the writes in {@code missingHistory}
  * @param hasHiddenRows whether it omits history rows that a restore has staged
  */
 @Encoded
@@ -41,6 +43,7 @@ public record BackupPage(
     @Fixed long digest,
     @Nullable RecordKey lastKey,
     List<HistoryGap> missingHistory,
+    JobSet missingJobs,
     boolean hasHiddenRows) {
 
   public static final int MAX_ROW_COUNT = 1024;
@@ -59,7 +62,11 @@ public record BackupPage(
   }
 
   public BackupPage withMissingHistory(List<HistoryGap> ranges) {
-    return new BackupPage(sequences, rowCount, rows, digest, lastKey, ranges, hasHiddenRows);
+    return withMissingHistory(ranges, JobSet.ALL);
+  }
+
+  BackupPage withMissingHistory(List<HistoryGap> ranges, JobSet jobs) {
+    return new BackupPage(sequences, rowCount, rows, digest, lastKey, ranges, jobs, hasHiddenRows);
   }
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
@@ -131,7 +138,14 @@ public record BackupPage(
       }
     }
     return new BackupPage(
-        sequences, rows.size(), Row.encodeAll(rows), digest, lastKey, List.of(), hasHiddenRows);
+        sequences,
+        rows.size(),
+        Row.encodeAll(rows),
+        digest,
+        lastKey,
+        List.of(),
+        JobSet.EMPTY,
+        hasHiddenRows);
   }
 
   /** A restore adds its history rows before their writes are applied, and may then be aborted. */

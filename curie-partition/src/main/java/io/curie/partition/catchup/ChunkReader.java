@@ -5,6 +5,8 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.history.JobSetCodec;
+import io.curie.protocol.ByteWriter;
 import io.curie.records.KeyedRecord;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,7 +15,8 @@ import java.util.function.Supplier;
 
 /**
  * Reads the chunks that answer one request from a pinned state. It waits for the disk, so it runs
- * on the store's reader threads, on one at a time.
+ * on the store's reader threads, on one at a time. The source's {@link PinnedState#readJobs} follow
+ * the rows of the first chunk.
  */
 final class ChunkReader {
   /** Bounds the time that the receiver needs to stage a chunk. */
@@ -91,6 +94,11 @@ final class ChunkReader {
             rows.isEmpty() ? afterKey : rows.getLast().key(),
             isFullSync,
             !records.hasNext());
+    byte[] encodedRows = Row.encodeAll(rows);
+    if (afterKey == null) {
+      var writer = new ByteWriter(encodedRows.length + 64).writeRaw(encodedRows);
+      encodedRows = JobSetCodec.encode(state.readJobs(), writer).toByteArray();
+    }
     return new RowChunk(
         request.partition(),
         request.catchUpId(),
@@ -100,6 +108,6 @@ final class ChunkReader {
         afterKey,
         position,
         isCounted ? totalRowCount - position.rowCount() : -1,
-        Row.encodeAll(rows));
+        encodedRows);
   }
 }

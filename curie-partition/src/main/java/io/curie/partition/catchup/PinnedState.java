@@ -5,7 +5,9 @@ import com.google.common.collect.Iterators;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryView;
+import io.curie.partition.history.JobSet;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordCursor;
@@ -48,6 +50,7 @@ public final class PinnedState {
   private final List<KeyRun> runs;
   private final long feedPosition;
   private final List<HistoryGap> missingHistory;
+  private final JobSet missingJobs;
   private final StoreSnapshot snapshot;
 
   /** One until {@link #close}, and one for each running read. */
@@ -61,6 +64,7 @@ public final class PinnedState {
       long feedPosition,
       HistoryView history) {
     missingHistory = history.listMissingRanges();
+    missingJobs = history.getMissingJobs();
     this.feedPosition = feedPosition;
     this.store = store;
     this.partition = partition;
@@ -142,7 +146,12 @@ public final class PinnedState {
 
   /** Thread-safe. */
   BackupPage readPage(BackupSelection selection) {
-    return readRows(selection).withMissingHistory(missingHistory);
+    return readRows(selection).withMissingHistory(missingHistory, missingJobs);
+  }
+
+  /** Returns the jobs of all writes whose history is stored or missing. Thread-safe. */
+  JobSet readJobs() {
+    return new HistoryIndex(partition).readJobs(snapshot).union(missingJobs);
   }
 
   private BackupPage readRows(BackupSelection selection) {

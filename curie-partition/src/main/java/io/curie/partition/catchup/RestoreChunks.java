@@ -102,8 +102,7 @@ public final class RestoreChunks {
     if (chunk.afterKey() != null) {
       return null;
     }
-    var reader = new ByteReader(chunk.rows());
-    reader.readList(RecordKey::decode).forEach(_ -> reader.skip(reader.readVarInt()));
+    ByteReader reader = Row.skipAll(chunk.rows());
     if (reader.hasRemaining()) {
       return HistoryCoverageCodec.decode(reader);
     }

@@ -33,6 +33,13 @@ public record Row(RecordKey key, RecordDiff diff) {
     return new ByteReader(bytes).readList(RecordKey::decode);
   }
 
+  /** Returns a reader of the bytes that follow encoded rows. */
+  public static ByteReader skipAll(byte[] bytes) {
+    var reader = new ByteReader(bytes);
+    reader.readList(RecordKey::decode).forEach(_ -> reader.skip(reader.readVarInt()));
+    return reader;
+  }
+
   /** Visits each key of encoded rows, with its diff still encoded. */
   public static void forEachEncoded(byte[] bytes, BiConsumer<RecordKey, byte[]> visitor) {
     var reader = new ByteReader(bytes);

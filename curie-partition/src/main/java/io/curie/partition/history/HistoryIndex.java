@@ -186,6 +186,25 @@ public record HistoryIndex(int partition) {
     return new Batch(items, null);
   }
 
+  /** Returns the jobs of all stored rows, with one seek for each. */
+  public JobSet readJobs(StoreReader reader) {
+    List<String> jobs = new ArrayList<>();
+    byte[] from = startKey('j').toByteArray();
+    byte[] end = StoreKeys.getPrefixEnd(from);
+    while (jobs.size() <= JobSet.MAX_JOB_COUNT) {
+      try (StoreCursor cursor = reader.openCursor(StoreTable.STREAMS, from, end, false)) {
+        if (!cursor.next()) {
+          return JobSet.fromNames(jobs);
+        }
+        jobs.add(readDotKey(cursor).readString());
+      }
+      from =
+          Objects.requireNonNull(
+              StoreKeys.getPrefixEnd(startKey('j').writeString(jobs.getLast()).toByteArray()));
+    }
+    return JobSet.ALL;
+  }
+
   /** Returns the next record after {@code after} that {@code job} has written, or null. */
   public @Nullable RecordKey findNextRecord(
       StoreReader reader, String table, String job, @Nullable RecordKey after) {

@@ -40,7 +40,7 @@ public final class HistoryLog implements HistoryView {
       List<MissingHistory.Entry> missing,
       @Nullable StagedRestore restore) {}
 
-  /** The latest restore that has begun to stage its rows. It may have been aborted. */
+  /** The latest restore or catch-up that has begun to stage its rows. It may have been aborted. */
   @Encoded
   record StagedRestore(long id, HistoryCoverage coverage) {}
 
@@ -101,8 +101,18 @@ public final class HistoryLog implements HistoryView {
   }
 
   @Override
-  public List<Integer> listMissingActorsSince(int day) {
-    return missing.listActorsSince(day);
+  public List<Integer> listMissingActorsSince(int day, @Nullable String job) {
+    return missing.listActorsSince(day, job);
+  }
+
+  @Override
+  public JobSet getMissingJobs() {
+    return missing.getJobs();
+  }
+
+  @Override
+  public JobSet getMissingJobs(int actor) {
+    return missing.getJobs(actor);
   }
 
   @Override
@@ -145,6 +155,7 @@ public final class HistoryLog implements HistoryView {
       endPull(
           filledGap,
           /* remaining= */ null,
+          JobSet.EMPTY,
           /* isFinal= */ true,
           /* drainedActor= */ null,
           HistoryIndex.NO_DAY);
@@ -155,6 +166,7 @@ public final class HistoryLog implements HistoryView {
    * Follows the last item of {@code filledGap} from one source.
    *
    * @param remaining what the source lacks too, or null
+   * @param remainingJobs those of the writes in {@code remaining}
    * @param isFinal whether the gap ends
    * @param drainedActor the source, if it has no gap and so restores no further row; or null
    * @param day the leader's date
@@ -162,10 +174,11 @@ public final class HistoryLog implements HistoryView {
   public void endPull(
       HistoryGap filledGap,
       @Nullable HistoryGap remaining,
+      JobSet remainingJobs,
       boolean isFinal,
       @Nullable Integer drainedActor,
       int day) {
-    missing.narrowRange(filledGap, remaining);
+    missing.narrowRange(filledGap, remaining, remainingJobs);
     if (drainedActor != null) {
       missing.markDrained(filledGap, drainedActor);
     }
@@ -185,7 +198,7 @@ public final class HistoryLog implements HistoryView {
     }
   }
 
-  /** Notes what the restore {@code restoreId} has brought once it is admitted. */
+  /** Notes what the restore or catch-up {@code restoreId} has brought once it is admitted. */
   public void stageCoverage(long restoreId, HistoryCoverage coverage) {
     restore = new StagedRestore(restoreId, coverage);
   }
@@ -244,14 +257,14 @@ public final class HistoryLog implements HistoryView {
     restore = null;
     for (HistoryGap gap : gapsByActor.values()) {
       if (!closedActors.contains(gap.actor())) {
-        missing.narrowRange(gap, coverage.findMissing(gap));
+        missing.narrowRange(gap, coverage.findMissing(gap), JobSet.ALL);
       }
     }
     for (int position = 0; position < after.size(); position++) {
       int actor = after.getActor(position);
       if (after.get(actor) > before.get(actor)) {
-        missing.addRange(
-            coverage.findMissing(new HistoryGap(actor, before.get(actor), after.get(actor))));
+        var added = new HistoryGap(actor, before.get(actor), after.get(actor));
+        missing.addRange(coverage.findMissing(added), coverage.getMissingJobs(added));
         HistoryGap gap = gapsByActor.get(actor);
         long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
         gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));

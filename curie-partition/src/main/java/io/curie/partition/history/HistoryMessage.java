@@ -38,6 +38,7 @@ public sealed interface HistoryMessage extends PartitionMessage {
    *
    * @param next the position of the remaining items, or null if there are none
    * @param missingRange the sender's for the actor of the gap, or null
+   * @param missingJobs those of the writes in {@code missingRange}
    * @param readMicros the time from the request's arrival to this answer
    */
   @Tag(1)
@@ -47,6 +48,7 @@ public sealed interface HistoryMessage extends PartitionMessage {
       List<Item> items,
       HistoryIndex.@Nullable Position next,
       @Nullable HistoryGap missingRange,
+      JobSet missingJobs,
       long readMicros)
       implements HistoryMessage {
     @Override

@@ -14,8 +14,16 @@ public interface HistoryView {
    */
   List<HistoryGap> listMissingRanges();
 
-  /** Returns the actors whose missing ranges may have writes of {@code day} or later. */
-  List<Integer> listMissingActorsSince(int day);
+  /**
+   * Returns the actors whose missing ranges may have writes of {@code day} or later, and of {@code
+   * job} unless that is null.
+   */
+  List<Integer> listMissingActorsSince(int day, @Nullable String job);
+
+  /** Returns the jobs of the writes whose history may be missing. */
+  JobSet getMissingJobs();
+
+  JobSet getMissingJobs(int actor);
 
   @Nullable HistoryGap findMissingRange(int actor);
 

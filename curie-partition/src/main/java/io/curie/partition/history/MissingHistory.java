@@ -18,9 +18,10 @@ final class MissingHistory {
    * @param drainedActors the incarnations that have sent all that they will ever have of the range
    * @param lossDay the day on which its gap ended, which none of its writes follows; or {@link
    *     HistoryIndex#NO_DAY} before that
+   * @param jobs those of the writes whose history is missing
    */
   @Encoded
-  record Entry(HistoryGap range, List<Integer> drainedActors, int lossDay) {}
+  record Entry(HistoryGap range, List<Integer> drainedActors, int lossDay, JobSet jobs) {}
 
   private final Map<Integer, Entry> entriesByActor = new TreeMap<>();
 
@@ -38,10 +39,20 @@ final class MissingHistory {
         : entriesByActor.values().stream().map(Entry::range).toList();
   }
 
-  /** Returns the actors whose missing writes may be of {@code firstDay} or later. */
-  List<Integer> listActorsSince(int firstDay) {
+  JobSet getJobs() {
+    return entriesByActor.values().stream().map(Entry::jobs).reduce(JobSet.EMPTY, JobSet::union);
+  }
+
+  JobSet getJobs(int actor) {
+    Entry entry = entriesByActor.get(actor);
+    return entry == null ? JobSet.EMPTY : entry.jobs();
+  }
+
+  /** Implements {@link HistoryView#listMissingActorsSince}. */
+  List<Integer> listActorsSince(int firstDay, @Nullable String job) {
     return entriesByActor.values().stream()
-        .filter(entry -> entry.lossDay() >= firstDay)
+        .filter(
+            entry -> entry.lossDay() >= firstDay && (job == null || entry.jobs().mayContain(job)))
         .map(entry -> entry.range().actor())
         .toList();
   }
@@ -49,7 +60,7 @@ final class MissingHistory {
   /** Notes that the gap of {@code actor} has ended on {@code day}. */
   void recordLoss(int actor, int day) {
     entriesByActor.computeIfPresent(
-        actor, (_, entry) -> new Entry(entry.range(), entry.drainedActors(), day));
+        actor, (_, entry) -> new Entry(entry.range(), entry.drainedActors(), day, entry.jobs()));
   }
 
   @Nullable HistoryGap findRange(int actor) {
@@ -62,15 +73,17 @@ final class MissingHistory {
     return entry == null || entry.drainedActors().contains(sourceActor);
   }
 
-  void addRange(@Nullable HistoryGap added) {
+  void addRange(@Nullable HistoryGap added, JobSet jobs) {
     HistoryGap range = added == null ? null : HistoryGap.span(added, findRange(added.actor()));
     if (range != null) {
-      entriesByActor.put(range.actor(), new Entry(range, List.of(), HistoryIndex.NO_DAY));
+      entriesByActor.put(
+          range.actor(),
+          new Entry(range, List.of(), HistoryIndex.NO_DAY, jobs.union(getJobs(range.actor()))));
     }
   }
 
   /** Notes that the partition has got the history of {@code pulled}, except {@code remaining}. */
-  void narrowRange(HistoryGap pulled, @Nullable HistoryGap remaining) {
+  void narrowRange(HistoryGap pulled, @Nullable HistoryGap remaining, JobSet remainingJobs) {
     int actor = pulled.actor();
     Entry entry = entriesByActor.remove(actor);
     if (entry == null) {
@@ -83,7 +96,8 @@ final class MissingHistory {
             range.intersect(new HistoryGap(actor, pulled.lastSequence(), Long.MAX_VALUE)));
     HistoryGap narrowed = HistoryGap.span(outside, range.intersect(remaining));
     if (narrowed != null) {
-      entriesByActor.put(actor, new Entry(narrowed, entry.drainedActors(), entry.lossDay()));
+      JobSet jobs = outside == null ? entry.jobs().intersect(remainingJobs) : entry.jobs();
+      entriesByActor.put(actor, new Entry(narrowed, entry.drainedActors(), entry.lossDay(), jobs));
     }
   }
 
@@ -92,7 +106,8 @@ final class MissingHistory {
     if (entry != null && entry.range().equals(entry.range().intersect(pulled))) {
       List<Integer> actors =
           Stream.concat(entry.drainedActors().stream(), Stream.of(sourceActor)).distinct().toList();
-      entriesByActor.put(pulled.actor(), new Entry(entry.range(), actors, entry.lossDay()));
+      entriesByActor.put(
+          pulled.actor(), new Entry(entry.range(), actors, entry.lossDay(), entry.jobs()));
     }
   }
 }

@@ -9,6 +9,7 @@ import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.history.HistoryView;
+import io.curie.partition.history.JobSet;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionView;
@@ -171,11 +172,13 @@ final class HistoryLeader {
       return; // A restore or a rejoin may still add rows here, which the sender would then miss.
     }
     HistoryGap missing = state.getHistory().findMissingRange(gap.actor());
+    JobSet missingJobs = state.getHistory().getMissingJobs(gap.actor());
     if (!pull.acceptsPartial() && state.getHistory().listGaps().stream().anyMatch(gap::overlaps)) {
       link.send(new HistoryMessage.Refusal(pull));
     } else if (state.getHistory().isEmpty()) {
       link.send(
-          new HistoryMessage.Items(pull, actor, List.of(), null, missing, /* readMicros= */ 0));
+          new HistoryMessage.Items(
+              pull, actor, List.of(), null, missing, missingJobs, /* readMicros= */ 0));
     } else if (runningReads.add(read)) {
       Clock clock = services.environment().clock();
       long startNanos = clock.getMonotonicNanos();
@@ -196,7 +199,13 @@ final class HistoryLeader {
                     TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos);
                 link.send(
                     new HistoryMessage.Items(
-                        pull, actor, batch.items(), batch.next(), missing, readMicros));
+                        pull,
+                        actor,
+                        batch.items(),
+                        batch.next(),
+                        missing,
+                        missingJobs,
+                        readMicros));
               });
     }
   }

@@ -6,6 +6,7 @@ import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryIndex.Position;
 import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.history.JobSet;
 import io.curie.partition.state.Command;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamMessage;
@@ -67,6 +68,8 @@ final class HistoryPull {
 
   /** What the sources of the items before {@link #position} lacked when they read them. */
   private @Nullable HistoryGap remaining;
+
+  private JobSet remainingJobs = JobSet.EMPTY;
 
   private HistoryMessage.@Nullable Pull request;
 
@@ -189,7 +192,8 @@ final class HistoryPull {
     if (isFinalUnion) {
       nextPollNanos = Long.MAX_VALUE;
       proposer.propose(
-          new Command.EndHistoryPull(gap, gap, /* isFinal= */ true, null, getDay()), () -> {});
+          new Command.EndHistoryPull(gap, gap, JobSet.ALL, /* isFinal= */ true, null, getDay()),
+          () -> {});
     }
     return isFinalUnion;
   }
@@ -219,6 +223,7 @@ final class HistoryPull {
     partialActor = nextPartialActor;
     if (position.equals(Position.START)) {
       remaining = null;
+      remainingJobs = JobSet.EMPTY;
     }
     boolean acceptsPartial = partialActor != null && !isGivenUp;
     request =
@@ -269,6 +274,7 @@ final class HistoryPull {
       drainedActors.add(partialActor);
     }
     remaining = HistoryGap.span(remaining, reply.missingRange());
+    remainingJobs = remainingJobs.union(reply.missingJobs());
     Runnable onApplied =
         () -> {
           nextPollNanos = Long.MIN_VALUE;
@@ -278,6 +284,7 @@ final class HistoryPull {
         new Command.EndHistoryPull(
             gap,
             remaining,
+            remainingJobs,
             /* isFinal= */ partialActor == null,
             isGivenUp ? partialActor : null,
             getDay());

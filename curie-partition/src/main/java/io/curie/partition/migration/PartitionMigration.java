@@ -5,6 +5,8 @@ import io.curie.control.migration.Version3Epoch;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryGapCodec;
 import io.curie.partition.history.HistoryIndex;
+import io.curie.partition.history.JobSet;
+import io.curie.partition.history.JobSetCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
@@ -56,6 +58,7 @@ public final class PartitionMigration {
     for (HistoryGap gap : gaps) {
       HistoryGapCodec.encode(gap, target);
       target.writeVarInt(0).writeVarInt(HistoryIndex.NO_DAY);
+      JobSetCodec.encode(JobSet.ALL, target);
     }
     target.writeBoolean(false);
   }

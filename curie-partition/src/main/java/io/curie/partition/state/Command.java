@@ -13,6 +13,7 @@ import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryLog;
 import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.history.JobSet;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.DeltaRunCodec;
@@ -230,12 +231,13 @@ public sealed interface Command {
   record EndHistoryPull(
       HistoryGap gap,
       @Nullable HistoryGap remaining,
+      JobSet remainingJobs,
       boolean isFinal,
       @Nullable Integer drainedActor,
       int day)
       implements Command {
     void applyTo(HistoryLog history) {
-      history.endPull(gap, remaining, isFinal, drainedActor, day);
+      history.endPull(gap, remaining, remainingJobs, isFinal, drainedActor, day);
     }
   }
 

@@ -9,7 +9,9 @@ import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.history.HistoryLog;
+import io.curie.partition.history.JobSetCodec;
 import io.curie.partition.stream.DeltaLogView;
+import io.curie.protocol.ByteReader;
 import io.curie.records.HistoryRows;
 import io.curie.records.RecordStore;
 import java.util.List;
@@ -29,11 +31,17 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
         records, partition, new HistoryEffects(feed, listener), parts.find(SavedParts.HISTORY));
   }
 
-  /** Adds the history rows of {@code chunk}, if that is of a restore. */
+  /**
+   * Notes which history the transfer of {@code chunk} brings, and adds its history rows if it is a
+   * restore.
+   */
   static void addRestoredRows(
       HistoryLog history, @Nullable Epoch epoch, RowChunk chunk, DeltaLogView deltas) {
     CatchUp listed = epoch == null ? null : epoch.catchUp();
-    if (listed != null && listed.isRestore() && listed.id() == chunk.catchUpId()) {
+    if (listed == null || listed.id() != chunk.catchUpId()) {
+      return;
+    }
+    if (listed.isRestore()) {
       List<Integer> closedActors = Objects.requireNonNull(epoch).closedActors();
       HistoryCoverage coverage = RestoreChunks.readCoverage(chunk);
       if (coverage != null) {
@@ -47,6 +55,14 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
                   key, RecordDiff.fromBytes(diff), deltas.getAppliedSequences(), closedActors);
             }
           });
+    } else if (chunk.pinSequences() != null) {
+      ByteReader reader = Row.skipAll(chunk.rows());
+      // A chunk of format version 4 names no jobs.
+      if (reader.hasRemaining()) {
+        history.stageCoverage(
+            listed.id(),
+            HistoryCoverage.forCatchUp(chunk.pinSequences(), JobSetCodec.decode(reader)));
+      }
     }
   }
 

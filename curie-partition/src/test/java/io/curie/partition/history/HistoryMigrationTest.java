@@ -26,7 +26,7 @@ final class HistoryMigrationTest {
             new HistoryLog.Saved(
                 7,
                 List.of(gap),
-                List.of(new MissingHistory.Entry(gap, List.of(), HistoryIndex.NO_DAY)),
+                List.of(new MissingHistory.Entry(gap, List.of(), HistoryIndex.NO_DAY, JobSet.ALL)),
                 null));
   }
 }

@@ -9,6 +9,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.history.JobSet;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -297,7 +298,14 @@ final class GatewayTest implements Backend {
     var row = new Row(RecordKey.of("cases", "case-17"), CrdtRecord.EMPTY.diff(VersionVector.EMPTY));
     var page =
         new BackupPage(
-            VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null, List.of(), false);
+            VersionVector.EMPTY,
+            1,
+            Row.encodeAll(List.of(row)),
+            0,
+            null,
+            List.of(),
+            JobSet.EMPTY,
+            false);
     readBackupPage(page);
     runAdmin("erasure.status", Map.of("table", "cases", "key", "case-18"), Map.of());
     runAdmin("table.drop", Map.of("table", "contacts"), Map.of());
@@ -448,7 +456,14 @@ final class GatewayTest implements Backend {
             .toList();
     var page =
         new BackupPage(
-            VersionVector.EMPTY, 3, Row.encodeAll(rows), 0, rows.getLast().key(), List.of(), false);
+            VersionVector.EMPTY,
+            3,
+            Row.encodeAll(rows),
+            0,
+            rows.getLast().key(),
+            List.of(),
+            JobSet.EMPTY,
+            false);
     readBackupPage(page);
     return readAuditLog();
   }

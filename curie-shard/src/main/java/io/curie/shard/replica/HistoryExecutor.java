@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the histories in this shard's replicas, and plans reverts from them. */
 public record HistoryExecutor(
@@ -127,7 +128,7 @@ public record HistoryExecutor(
       return new Rows(
           record,
           replica.getSequences(),
-          listIncompleteSites(replica, request.scope()),
+          listIncompleteSites(replica, request.scope(), /* job= */ null),
           values,
           sizeBytes,
           hasMore);
@@ -166,8 +167,12 @@ public record HistoryExecutor(
     return RecordedWrite.getDot(row).isCoveredBy(sequences);
   }
 
-  /** Returns the sites whose history may still arrive, or is lost and would not have expired. */
-  private List<String> listIncompleteSites(Partition replica, ReplicaRequest.HistoryScope scope) {
+  /**
+   * Returns the sites whose history may still arrive, or is lost and would not have expired. A lost
+   * history counts only if it may be of {@code job}, unless that is null.
+   */
+  private List<String> listIncompleteSites(
+      Partition replica, ReplicaRequest.HistoryScope scope, @Nullable String job) {
     HistoryView history = replica.getHistory();
     int today = HistoryIndex.getDay(environment.siteClock().getEarliestMillis());
     // A table whose history is turned off keeps its entries for a time that is no longer known.
@@ -175,7 +180,7 @@ public record HistoryExecutor(
     return listSites(
         Stream.concat(
             history.listGaps().stream().map(HistoryGap::actor),
-            history.listMissingActorsSince(firstDay).stream()
+            history.listMissingActorsSince(firstDay, job).stream()
                 .filter(actor -> !scope.formerActors().contains(actor))));
   }
 
@@ -217,7 +222,7 @@ public record HistoryExecutor(
     }
     VersionVector sequences = replica.getSequences();
     long nowMillis = environment.siteClock().getEarliestMillis();
-    List<String> lostSites = listIncompleteSites(replica, request.scope());
+    List<String> lostSites = listIncompleteSites(replica, request.scope(), request.job());
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
     int maxEntryCount =
