@@ -172,20 +172,18 @@ public sealed interface Mutation {
   /**
    * A write to a table with history. Its last delta holds a {@link RecordedWrite}.
    *
-   * @param generation see {@link RecordedWrite#generation}
    * @param isVersion4 whether format version 4 logged it, whose entries have no {@link
    *     WriteEffect.Details}
    */
   @Tag({122, 120})
-  record Recorded(
-      Author author, int retentionDays, int generation, Mutation mutation, boolean isVersion4)
+  record Recorded(Author author, int retentionDays, Mutation mutation, boolean isVersion4)
       implements Mutation {
-    public Recorded(Author author, int retentionDays, int generation, Mutation mutation) {
-      this(author, retentionDays, generation, mutation, false);
+    public Recorded(Author author, int retentionDays, Mutation mutation) {
+      this(author, retentionDays, mutation, false);
     }
 
     public Recorded withMutation(Mutation newMutation) {
-      return new Recorded(author, retentionDays, generation, newMutation, isVersion4);
+      return new Recorded(author, retentionDays, newMutation, isVersion4);
     }
 
     int getTag() {
@@ -195,14 +193,13 @@ public sealed interface Mutation {
     void encodeFields(ByteWriter writer) {
       AuthorCodec.encode(author, writer);
       writer.writeVarInt(retentionDays);
-      MutationCodec.encode(mutation, isVersion4 ? writer : writer.writeVarInt(generation));
+      MutationCodec.encode(mutation, writer);
     }
 
     static Recorded decodeFields(ByteReader reader, int tag) {
       return new Recorded(
           AuthorCodec.decode(reader),
           reader.readVarInt(),
-          tag == 120 ? 0 : reader.readVarInt(),
           MutationCodec.decode(reader),
           tag == 120);
     }

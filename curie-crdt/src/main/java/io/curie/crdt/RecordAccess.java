@@ -145,6 +145,9 @@ public final class RecordAccess {
       Function<@Nullable ReadContext, List<Delta>> evaluator) {
     RecordAccess reader = Objects.requireNonNullElse(findAlternative(before), this);
     reader.checkAccess(before);
+    if (before.isErased() && !write.isVersion4() && findRefusal(before, before) != null) {
+      throw createRefusal();
+    }
     List<Delta> deltas;
     try {
       deltas = evaluator.apply(reader.translateEntityTag(before, context));
@@ -171,6 +174,7 @@ public final class RecordAccess {
   public @Nullable CurieException findRefusal(CrdtRecord before, CrdtRecord after) {
     try {
       checkAccess(before);
+      checkErasure(before);
       checkResult(before, after);
       checkAccess(after);
       return null;
@@ -187,6 +191,13 @@ public final class RecordAccess {
 
   private void checkAccess(CrdtRecord record) {
     if (record.isPresent() && !meetsLimits(record)) {
+      throw createRefusal();
+    }
+  }
+
+  /** An erased record has no field that could match, and may have been another region's. */
+  private void checkErasure(CrdtRecord record) {
+    if (record.isErased() && limitsRecords()) {
       throw createRefusal();
     }
   }

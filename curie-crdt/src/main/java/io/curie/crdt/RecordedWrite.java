@@ -21,28 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequences what the partition had applied, the write included
  * @param effect an encoded {@link WriteEffect}, or nothing if that was too large
- * @param generation tells the write's table from the dropped ones of the same name
  */
+@Encoded
 public record RecordedWrite(
-    int actor,
+    @Fixed int actor,
     VersionVector sequences,
     long timeMillis,
     int retentionDays,
     Author author,
     Operation operation,
-    byte[] effect,
-    int generation) {
-  /** The stored form. The generation follows it, unless that is 0 as in format version 4. */
-  @Encoded
-  record Layout(
-      @Fixed int actor,
-      VersionVector sequences,
-      long timeMillis,
-      int retentionDays,
-      Author author,
-      Operation operation,
-      byte[] effect) {}
-
+    byte[] effect) {
   /** Admits the replacement of a whole record of the maximum size. */
   public static final int MAX_EFFECT_BYTES = 2 * Limits.MAX_RECORD_BYTES + (1 << 20);
 
@@ -106,8 +94,7 @@ public record RecordedWrite(
             operation,
             effect.getSizeBytes() > MAX_EFFECT_BYTES
                 ? new byte[0]
-                : effect.toBytes(sequences, tables),
-            mutation.generation());
+                : effect.toBytes(sequences, tables));
     List<Delta> allDeltas = new ArrayList<>(deltas);
     allDeltas.add(write.toDelta(dot));
     return allDeltas;
@@ -116,11 +103,7 @@ public record RecordedWrite(
   /** Returns the delta that carries this write. A rejoin may have renamed its {@code dot}. */
   Delta toDelta(Dot dot) {
     var writer = new ByteWriter(effect.length + 128).writeRaw(ENTRY_KEY).writeByte(Formats.VERSION);
-    RecordedWriteLayoutCodec.encode(
-        new Layout(actor, sequences, timeMillis, retentionDays, author, operation, effect), writer);
-    if (generation != 0) {
-      writer.writeVarInt(generation);
-    }
+    RecordedWriteCodec.encode(this, writer);
     var stamp = new Stamp(dot, 0);
     int valueLength = writer.size() - ENTRY_KEY.length;
     Entry entry = Entry.wrap(writer.array(), 0, ENTRY_KEY.length, valueLength, stamp, 0);
@@ -142,16 +125,7 @@ public record RecordedWrite(
     }
     ByteReader reader = entry.readValue();
     Formats.checkVersion("history", reader);
-    Layout stored = RecordedWriteLayoutCodec.decode(reader);
-    return new RecordedWrite(
-        stored.actor,
-        stored.sequences,
-        stored.timeMillis,
-        stored.retentionDays,
-        stored.author,
-        stored.operation,
-        stored.effect,
-        reader.hasRemaining() ? reader.readVarInt() : 0);
+    return RecordedWriteCodec.decode(reader);
   }
 
   /** Returns the row of a delta that {@link Delta#isHistory}. It may borrow {@code output}. */

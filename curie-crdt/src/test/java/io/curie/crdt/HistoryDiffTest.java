@@ -77,8 +77,7 @@ final class HistoryDiffTest {
             /* retentionDays= */ 1,
             new Author("app", null, null),
             Operation.UPDATE,
-            new byte[0],
-            0);
+            new byte[0]);
     return RecordedWrite.convertToRow(
             write.toDelta(new Dot(dotActor, SEQUENCE)), new RecordBuffer())
         .toOwned();

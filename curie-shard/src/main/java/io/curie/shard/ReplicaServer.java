@@ -82,6 +82,7 @@ record ReplicaServer(
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, call);
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, call);
       case ReplicaRequest.ReadHistoryRows read -> history.readRows(read, Restriction.NONE, call);
+      case ReplicaRequest.ReadSequences read -> history.readSequences(read, call);
       case ReplicaRequest.PlanReverts plan -> history.planReverts(plan, call);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, call);
       case ReplicaRequest.ListStoredTables list -> catalog.listStoredTables(list, call);

@@ -12,6 +12,7 @@ import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.history.HistoryGap;
+import io.curie.partition.history.JobSet;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
@@ -66,7 +67,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
               restoreId,
               image.sequences(),
               true,
-              new HistoryCoverage(image.sequences(), image.missingHistory())),
+              new HistoryCoverage(image.sequences(), image.missingHistory(), image.missingJobs())),
           image.records().keySet().stream()
               .map(key -> new Row(key, image.get(key).diff(VersionVector.EMPTY))));
     }
@@ -75,7 +76,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   record PartitionImage(
       VersionVector sequences,
       NavigableMap<RecordKey, CrdtRecord> records,
-      List<HistoryGap> missingHistory) {
+      List<HistoryGap> missingHistory,
+      JobSet missingJobs) {
 
     CrdtRecord get(RecordKey key) {
       return records.getOrDefault(key, CrdtRecord.EMPTY);
@@ -334,7 +336,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
       arguments.put("keeps_missing_history", true);
       NavigableMap<RecordKey, CrdtRecord> records = new TreeMap<>();
       if (NO_SOURCE_NODE.equals(arguments.get("node"))) {
-        partitions.add(new PartitionImage(VersionVector.EMPTY, records, List.of()));
+        partitions.add(new PartitionImage(VersionVector.EMPTY, records, List.of(), JobSet.EMPTY));
       }
       while (partitions.size() == partition) {
         BackupPage page = admin.tryReadPage(site, operation, arguments);
@@ -347,7 +349,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         }
         RecordKey lastKey = page.lastKey();
         if (lastKey == null) {
-          partitions.add(new PartitionImage(page.sequences(), records, page.missingHistory()));
+          partitions.add(
+              new PartitionImage(
+                  page.sequences(), records, page.missingHistory(), page.missingJobs()));
         } else {
           arguments.put("after", AdminArguments.encode(lastKey::encode));
         }

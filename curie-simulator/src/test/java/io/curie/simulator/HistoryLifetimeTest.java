@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a history ends in one site of three nodes, and what one wrong clock does to that. */
 final class HistoryLifetimeTest {
@@ -206,9 +205,6 @@ final class HistoryLifetimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the generation rises only if no site can still be using the dropped table",
-      withExceptions = AssertionError.class)
   void tableThatIsCreatedAgainDuringASplitInheritsNoHistory() {
     var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
     sites.call(0, new Request.PutTable(TABLE, null, null, 30));
@@ -223,6 +219,74 @@ final class HistoryLifetimeTest {
 
     var page = (HistoryPage) sites.call(0, new ReadHistory(TABLE, "case", 1000, null));
     assertThat(page.entries()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "isCreatedInBothSites={0}")
+  @ValueSource(booleans = {false, true})
+  void tableThatIsCreatedAgainKeepsTheHistoryOfASiteThatMissedTheDrop(
+      boolean isCreatedInBothSites) {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.call(0, new Request.PutTable(TABLE, null, null, 30));
+    sites.runSeconds(3);
+    var job = new Attribution(null, JOB);
+    for (String key : keys) {
+      sites.update(1, key, Update.builder().set("name", "Ada"));
+      sites.call(1, job.applyTo(new Request.DeleteRecord(TABLE, key, null, null)));
+    }
+    sites.runSeconds(5);
+    sites.isolate(1);
+    for (int index = 0; index < (isCreatedInBothSites ? 2 : 1); index++) {
+      new SiteOperator(sites, index).execute("table.drop", Map.of("table", TABLE));
+      sites.call(index, new Request.PutTable(TABLE, false, null, 30));
+    }
+    for (int index = 0; index < 2; index++) {
+      Update update = Update.builder().set("name", "Eve").build();
+      sites.call(
+          index, job.applyTo(new Request.UpdateRecord(TABLE, keys.get(index), update, null)));
+    }
+    sites.heal();
+    sites.runSeconds(20);
+
+    for (int index = 0; index < 2; index++) {
+      for (String key : keys) {
+        var page = (HistoryPage) sites.call(index, new ReadHistory(TABLE, key, 1000, null));
+        assertThat(page.entries()).hasSize(keys.indexOf(key) < 2 ? 1 : 0);
+      }
+    }
+    var reverted = (RevertPage) sites.call(1, new RevertJob(TABLE, JOB, false, null, 100, null));
+    assertThat(reverted.results()).hasSize(2).allMatch(RevertResult::isDeleted);
+    assertThat(sites.awaitConvergence()).isEmpty();
+
+    new SiteOperator(sites, 0).execute("table.drop", Map.of("table", TABLE));
+    sites.call(0, new Request.PutTable(TABLE, false, null, 30));
+    for (String key : keys) {
+      assertThat(((HistoryPage) sites.call(0, new ReadHistory(TABLE, key, 1000, null))).entries())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void tableThatTwoSitesCreateAgainAroundASplitKeepsTheHistoryOfBoth() {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    var creation = new Request.PutTable(TABLE, false, null, 30);
+    sites.call(0, creation);
+    new SiteOperator(sites, 0).execute("table.drop", Map.of("table", TABLE));
+    sites.runSeconds(5);
+    sites.call(0, creation);
+    sites.isolate(1);
+    sites.runSeconds(15);
+    assertThat(sites.call(1, new Request.GetTable(TABLE))).isInstanceOf(Response.Failure.class);
+    sites.call(1, creation);
+    for (int index = 0; index < 2; index++) {
+      sites.update(index, keys.get(index), Update.builder().set("name", "Eve"));
+    }
+    sites.heal();
+    sites.runSeconds(30);
+
+    for (String key : keys.subList(0, 2)) {
+      assertThat(((HistoryPage) sites.call(0, new ReadHistory(TABLE, key, 1000, null))).entries())
+          .hasSize(1);
+    }
   }
 
   private void incrementCounts(SimulatedNode gateway) {

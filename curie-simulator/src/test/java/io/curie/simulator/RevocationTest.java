@@ -3,12 +3,17 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.layout.LayoutMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -125,6 +130,85 @@ final class RevocationTest {
     }
 
     assertThat(checker.getRefusalCount()).isEqualTo(TOKENS.size());
+  }
+
+  @Test
+  void removedNodeThatMissesItsRemovalRefusesARevokedToken() {
+    SimulatedNode node = cluster.createNode(0);
+    node.start();
+    var operator = new SiteOperator(script, 0);
+    operator.execute(
+        "node.add",
+        Map.of(
+            "id",
+            node.getId(),
+            "zone",
+            "a",
+            "peer_endpoint",
+            "spare:1",
+            "client_endpoint",
+            "spare:2"));
+    script.runSeconds(5);
+    execute(new Request.PutTable(RevocationChecker.TABLE, false));
+    TOKENS.forEach(token -> execute(RevocationChecker.createToken(token)));
+    Map<String, Integer> id = Map.of("id", node.getId());
+    operator.execute("node.drain", id);
+    script.runSeconds(20);
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, to) -> to.site() == 0 && to.node() == node.getId(),
+                LayoutMessage.class,
+                1,
+                0,
+                0,
+                0));
+    operator.waitUntil(_ -> operator.call("node.remove", id) instanceof Response.Admin);
+    script.runSeconds(4);
+
+    for (String token : TOKENS) {
+      execute(RevocationChecker.createRevocation(token));
+      execute(RevocationChecker.createMarker(token));
+      checker.readMarker(node, token);
+      script.runSeconds(0.3);
+    }
+
+    assertThat(checker.getRefusalCount()).isEqualTo(TOKENS.size());
+  }
+
+  @Test
+  void revocationEndsARunningBulk() {
+    String token = TOKENS.getFirst();
+    execute(RevocationChecker.createToken(token));
+    Update update = Update.builder().increment("count", 1).build();
+    List<Request.RecordWrite> writes =
+        Collections.nCopies(
+            2000, new Request.UpdateRecord(ScriptedCluster.TABLE, "case", update, null));
+    SimulatedNode node = cluster.getNodes(0).getLast();
+    List<Response> responses = new ArrayList<>();
+    node.runOnShard(
+        shard ->
+            shard.submit(
+                new Request.Bulk(ScriptedCluster.TABLE, writes, null),
+                new ClientCallback(
+                    responses::add,
+                    () -> false,
+                    () ->
+                        shard.findCredential(Credential.hashToken(token), node.getWallMillis())
+                            == null)));
+    script.runSeconds(0.1);
+
+    execute(RevocationChecker.createRevocation(token));
+    long revokedCount = script.get(0, "case").fields().get("count").asLong();
+    script.runSeconds(30);
+
+    assertThat(revokedCount).isBetween(1L, 1000L);
+    // One operation may have been in flight.
+    assertThat(script.get(0, "case").fields().get("count").asLong())
+        .isLessThanOrEqualTo(revokedCount + 1);
+    assertThat(((Response.BulkResults) responses.getFirst()).results())
+        .contains(ClientCallback.TOKEN_INVALIDATED);
   }
 
   private void revokeDuringSplit() {

@@ -155,7 +155,7 @@ final class BackupWriterTest {
     Mutation update = Mutation.of(Update.builder().set("status", "open").build());
     Delta delta =
         RecordedWrite.evaluateWrite(
-                new Mutation.Recorded(new Author("app", null, null), 1, 0, update),
+                new Mutation.Recorded(new Author("app", null, null), 1, update),
                 CrdtRecord.EMPTY,
                 null,
                 new Dot(2, 1),

@@ -4,6 +4,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RecordedWrite;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryMessage.Item;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -32,10 +33,10 @@ import org.jspecify.annotations.Nullable;
  * StoreTable#STREAMS} hold no field data, so they may outlive an erasure.
  *
  * <pre>
- * partition 'h' 'd' int(day of expiry) int(actor) long(sequence) -> row key, job or null,
- *                                                                   generation unless 0
+ * partition 'h' 'd' int(day of expiry) int(actor) long(sequence) -> row key, job or null
  * partition 'h' 'j' string(job) row key                          -> nothing
- * partition 'h' 'e' string(job) string(table) int(generation)    -> int(last day of expiry)
+ * partition 'h' 'e' string(job) string(table)                    -> int(last day of expiry),
+ *                                                                   vector of the expired dots
  * partition 'h' 'f' int(that day) the rest of the 'e' key        -> nothing
  * </pre>
  */
@@ -48,9 +49,27 @@ public record HistoryIndex(int partition) {
 
   private static final int MAX_READ_ITEM_COUNT = 1024;
 
-  private record ExpiredJob(String job, String historyTable, int generation) {
+  private record ExpiredJob(String job, String historyTable) {
     byte[] encode(ByteWriter key) {
-      return key.writeString(job).writeString(historyTable).writeInt(generation).toByteArray();
+      return key.writeString(job).writeString(historyTable).toByteArray();
+    }
+  }
+
+  /** The last day on which a job's rows have expired, and the dots of those rows. */
+  private record Expiry(int day, VersionVector dots) {
+    static Expiry fromBytes(byte[] bytes) {
+      var reader = new ByteReader(bytes);
+      return new Expiry(reader.readInt(), VersionVector.decode(reader));
+    }
+
+    byte[] toBytes() {
+      var writer = new ByteWriter().writeInt(day);
+      dots.encode(writer);
+      return writer.toByteArray();
+    }
+
+    Expiry max(Expiry other) {
+      return new Expiry(Math.max(day, other.day), dots.max(other.dots));
     }
   }
 
@@ -72,9 +91,6 @@ public record HistoryIndex(int partition) {
     var value = new ByteWriter(rowKey.getSizeBytes() + 8);
     rowKey.encode(value);
     value.writeNullable(job, (name, output) -> output.writeString(name));
-    if (job != null && write.generation() != 0) {
-      value.writeVarInt(write.generation());
-    }
     store.put(
         StoreTable.STREAMS,
         encodeDotKey(getDay(write.getExpiryMillis()), dot.actor(), dot.sequence()),
@@ -93,11 +109,12 @@ public record HistoryIndex(int partition) {
   int removeExpired(Store store, int day, int limit, Consumer<RecordKey> onRemoved) {
     byte[] prefix = startKey('d').toByteArray();
     byte[] removedEnd = prefix;
-    Map<ExpiredJob, Integer> expiredJobs = new LinkedHashMap<>();
+    Map<ExpiredJob, Expiry> expiredJobs = new LinkedHashMap<>();
     int firstDay = NO_DAY;
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.STREAMS, prefix)) {
       for (int count = 0; firstDay == NO_DAY && cursor.next(); count++) {
-        int rowDay = readDotKey(cursor).readInt();
+        ByteReader key = readDotKey(cursor);
+        int rowDay = key.readInt();
         if (rowDay >= day || count == limit) {
           firstDay = rowDay;
         } else {
@@ -106,8 +123,9 @@ public record HistoryIndex(int partition) {
           if (value.readBoolean()) {
             String job = value.readString();
             store.delete(StoreTable.STREAMS, encodeJobKey(job, rowKey));
-            int generation = value.hasRemaining() ? value.readVarInt() : 0;
-            expiredJobs.put(new ExpiredJob(job, rowKey.getTable(), generation), rowDay);
+            var expiry =
+                new Expiry(rowDay, VersionVector.EMPTY.with(key.readInt(), key.readLong()));
+            expiredJobs.merge(new ExpiredJob(job, rowKey.getTable()), expiry, Expiry::max);
           }
           onRemoved.accept(rowKey);
           removedEnd = StoreKeys.getSuccessor(cursor.getKey());
@@ -116,15 +134,17 @@ public record HistoryIndex(int partition) {
     }
     store.deleteRange(StoreTable.STREAMS, prefix, removedEnd);
     store.readAhead(StoreTable.STREAMS, removedEnd);
-    expiredJobs.forEach((job, lastDay) -> addExpiredJob(store, job, lastDay));
+    expiredJobs.forEach((job, expiry) -> addExpiredJob(store, job, expiry));
     removeExpiredJobs(store, day - EXPIRED_JOB_DAYS, limit);
     return firstDay;
   }
 
-  private void addExpiredJob(Store store, ExpiredJob job, int day) {
-    byte[] value = new ByteWriter().writeInt(day).toByteArray();
-    store.put(StoreTable.STREAMS, job.encode(startKey('e')), value);
-    store.put(StoreTable.STREAMS, job.encode(startKey('f').writeInt(day)), new byte[0]);
+  private void addExpiredJob(Store store, ExpiredJob job, Expiry added) {
+    byte[] key = job.encode(startKey('e'));
+    byte[] stored = store.get(StoreTable.STREAMS, key);
+    Expiry expiry = stored == null ? added : added.max(Expiry.fromBytes(stored));
+    store.put(StoreTable.STREAMS, key, expiry.toBytes());
+    store.put(StoreTable.STREAMS, job.encode(startKey('f').writeInt(expiry.day())), new byte[0]);
   }
 
   private void removeExpiredJobs(Store store, int beforeDay, int limit) {
@@ -134,8 +154,7 @@ public record HistoryIndex(int partition) {
       for (int count = 0; count < limit && cursor.next(); count++) {
         ByteReader key = readDotKey(cursor);
         int day = key.readInt();
-        byte[] jobKey =
-            new ExpiredJob(key.readString(), key.readString(), key.readInt()).encode(startKey('e'));
+        byte[] jobKey = new ExpiredJob(key.readString(), key.readString()).encode(startKey('e'));
         byte[] lastDay = store.get(StoreTable.STREAMS, jobKey);
         if (lastDay != null && new ByteReader(lastDay).readInt() <= day) {
           store.delete(StoreTable.STREAMS, jobKey);
@@ -145,10 +164,15 @@ public record HistoryIndex(int partition) {
     }
   }
 
-  /** Returns whether the row of a write of {@code job} to {@code table} has lately expired. */
-  public boolean hasExpiredWrite(StoreReader reader, String table, int generation, String job) {
-    byte[] key = new ExpiredJob(job, HistoryRows.getTable(table), generation).encode(startKey('e'));
-    return reader.get(StoreTable.STREAMS, key) != null;
+  /**
+   * Returns whether the row of a write of {@code job} to {@code table} has lately expired, other
+   * than one in {@code formerSequences}.
+   */
+  public boolean hasExpiredWrite(
+      StoreReader reader, String table, VersionVector formerSequences, String job) {
+    byte[] key = new ExpiredJob(job, HistoryRows.getTable(table)).encode(startKey('e'));
+    byte[] stored = reader.get(StoreTable.STREAMS, key);
+    return stored != null && !formerSequences.covers(Expiry.fromBytes(stored).dots());
   }
 
   /** Reads the next items of {@code gap}, with one seek for each day on which rows expire. */

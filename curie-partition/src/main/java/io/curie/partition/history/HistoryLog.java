@@ -38,7 +38,8 @@ public final class HistoryLog implements HistoryView {
       int firstDay,
       List<HistoryGap> gaps,
       List<MissingHistory.Entry> missing,
-      @Nullable StagedRestore restore) {}
+      @Nullable StagedRestore restore,
+      boolean hasVersion4Gaps) {}
 
   /** The latest restore or catch-up that has begun to stage its rows. It may have been aborted. */
   @Encoded
@@ -62,6 +63,7 @@ public final class HistoryLog implements HistoryView {
 
   private final MissingHistory missing;
   private @Nullable StagedRestore restore;
+  private boolean hasVersion4Gaps;
 
   /** The day on which the first row expires. */
   private int firstDay = HistoryIndex.NO_DAY;
@@ -76,6 +78,7 @@ public final class HistoryLog implements HistoryView {
     missing = new MissingHistory(saved == null ? List.of() : saved.missing());
     if (saved != null) {
       restore = saved.restore();
+      hasVersion4Gaps = saved.hasVersion4Gaps();
       firstDay = saved.firstDay();
       saved.gaps().forEach(gap -> gapsByActor.put(gap.actor(), gap));
     }
@@ -87,7 +90,7 @@ public final class HistoryLog implements HistoryView {
   }
 
   public Saved save() {
-    return new Saved(firstDay, listGaps(), missing.save(), restore);
+    return new Saved(firstDay, listGaps(), missing.save(), restore, hasVersion4Gaps);
   }
 
   @Override
@@ -123,6 +126,24 @@ public final class HistoryLog implements HistoryView {
   @Override
   public boolean isDrained(int actor, int sourceActor) {
     return missing.isDrained(actor, sourceActor);
+  }
+
+  @Override
+  public boolean hasVersion4Gaps() {
+    return hasVersion4Gaps;
+  }
+
+  /**
+   * Version 4 did not record whether a rejoin or restore had brought the rows of a gap. It was
+   * about to end the gaps of the {@code closedActors} without a loss, so they count as none.
+   */
+  public void adoptVersion4Gaps(List<Integer> closedActors) {
+    hasVersion4Gaps = false;
+    for (HistoryGap gap : gapsByActor.values()) {
+      if (closedActors.contains(gap.actor())) {
+        missing.narrowRange(gap, /* remaining= */ null, JobSet.EMPTY);
+      }
+    }
   }
 
   @Override
@@ -195,6 +216,7 @@ public final class HistoryLog implements HistoryView {
       if (!gapsByActor.containsKey(filledGap.actor())) {
         missing.recordLoss(filledGap.actor(), day);
       }
+      hasVersion4Gaps &= !gapsByActor.isEmpty();
     }
   }
 
@@ -252,8 +274,8 @@ public final class HistoryLog implements HistoryView {
   /** Follows the admission of a catch-up, which has moved the applied sequences. */
   public void recordCatchUp(
       long catchUpId, VersionVector before, VersionVector after, List<Integer> closedActors) {
-    HistoryCoverage coverage =
-        restore != null && restore.id() == catchUpId ? restore.coverage() : HistoryCoverage.NONE;
+    StagedRestore staged = restore != null && restore.id() == catchUpId ? restore : null;
+    HistoryCoverage coverage = staged == null ? HistoryCoverage.NONE : staged.coverage();
     restore = null;
     for (HistoryGap gap : gapsByActor.values()) {
       if (!closedActors.contains(gap.actor())) {
@@ -268,6 +290,7 @@ public final class HistoryLog implements HistoryView {
         HistoryGap gap = gapsByActor.get(actor);
         long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
         gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));
+        hasVersion4Gaps |= staged == null;
       }
     }
     byte[] prefix = index.startKey('x').toByteArray();

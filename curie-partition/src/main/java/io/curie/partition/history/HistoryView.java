@@ -30,6 +30,9 @@ public interface HistoryView {
   /** Returns whether {@code sourceActor} has no more of the missing history of {@code actor}. */
   boolean isDrained(int actor, int sourceActor);
 
+  /** Returns whether {@link HistoryLog#adoptVersion4Gaps} must precede any exchange of history. */
+  boolean hasVersion4Gaps();
+
   boolean isEmpty();
 
   /** Returns whether a row expires before {@code day}. */

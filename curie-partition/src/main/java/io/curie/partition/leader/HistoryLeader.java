@@ -42,6 +42,7 @@ final class HistoryLeader {
   /** The gaps that are being read, by site. Repeated requests are ignored. */
   private final Set<Map.Entry<Integer, HistoryGap>> runningReads = new HashSet<>();
 
+  private boolean isAdopting;
   private boolean isExpiring;
   private boolean isClosed;
 
@@ -65,6 +66,13 @@ final class HistoryLeader {
   /** Starts or repeats the work that is due. */
   void poll() {
     if (isClosed || !group.hasDiskSpace()) {
+      return;
+    }
+    if (state.getHistory().hasVersion4Gaps()) {
+      if (!isAdopting) {
+        isAdopting = true;
+        propose(new Command.AdoptHistoryGaps(), () -> isAdopting = false);
+      }
       return;
     }
     // The records of a running catch-up come first.
@@ -140,7 +148,7 @@ final class HistoryLeader {
   void receive(Address sender, HistoryMessage message) {
     PeerLink link = streams.getLink(sender.site());
     // A link is unusable if the sites have diverged, or one of them is fenced.
-    if (!link.isUsable()) {
+    if (!link.isUsable() || state.getHistory().hasVersion4Gaps()) {
       return;
     }
     switch (message) {
@@ -225,6 +233,7 @@ final class HistoryLeader {
           @Override
           public void onUnknown() {
             pullsByActor.clear();
+            isAdopting = false;
             isExpiring = false;
           }
         });

@@ -60,7 +60,7 @@ public final class PartitionMigration {
       target.writeVarInt(0).writeVarInt(HistoryIndex.NO_DAY);
       JobSetCodec.encode(JobSet.ALL, target);
     }
-    target.writeBoolean(false);
+    target.writeBoolean(false).writeBoolean(!gaps.isEmpty());
   }
 
   /** Converts the part {@code changes}, which gains an empty list of runs. */

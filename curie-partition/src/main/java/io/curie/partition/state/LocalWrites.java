@@ -177,7 +177,7 @@ final class LocalWrites {
       return false;
     }
     CrdtRecord record = borrowRecord(write.key());
-    return !record.isPresent() || new RecordAccess(restricted.restriction()).allowsRecord(record);
+    return new RecordAccess(restricted.restriction()).findRefusal(record, record) == null;
   }
 
   private ApplyResult createResult(WriteId id, Outcome outcome) {

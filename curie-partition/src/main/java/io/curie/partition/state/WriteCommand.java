@@ -36,10 +36,7 @@ public record WriteCommand(
     }
     var extended =
         new Mutation.Recorded(
-            recorded.author(),
-            recorded.retentionDays() + dayCount,
-            recorded.generation(),
-            recorded.mutation());
+            recorded.author(), recorded.retentionDays() + dayCount, recorded.mutation());
     return new WriteCommand(key, extended, context, id);
   }
 }

@@ -2,9 +2,13 @@ package io.curie.partition.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.migration.PartitionMigration;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.records.RecordStore;
+import io.curie.storage.MemoryStorage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +31,30 @@ final class HistoryMigrationTest {
                 7,
                 List.of(gap),
                 List.of(new MissingHistory.Entry(gap, List.of(), HistoryIndex.NO_DAY, JobSet.ALL)),
-                null));
+                null,
+                /* hasVersion4Gaps= */ true));
+  }
+
+  @Test
+  void gapOfVersion4IsLostOnlyIfItsActorIsRetiredAfterTheUpgrade() {
+    var records = new RecordStore(new MemoryStorage().openStore(Runnable::run), 1 << 16);
+    var listener =
+        new HistoryLog.Listener() {
+          @Override
+          public void onRowChanged(RecordKey rowKey) {}
+
+          @Override
+          public void onErasedRows(RecordKey key) {}
+        };
+    var history = new HistoryLog(records, 0, listener, null);
+    history.recordCatchUp(
+        1, VersionVector.EMPTY, VersionVector.EMPTY.with(1, 9).with(2, 9), List.of());
+    assertThat(history.hasVersion4Gaps()).isTrue();
+
+    history.adoptVersion4Gaps(List.of(1));
+
+    assertThat(history.hasVersion4Gaps()).isFalse();
+    assertThat(history.listGaps()).hasSize(2);
+    assertThat(history.listMissingRanges()).containsExactly(new HistoryGap(2, 0, 9));
   }
 }

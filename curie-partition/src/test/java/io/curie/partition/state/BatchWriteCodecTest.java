@@ -68,7 +68,7 @@ final class BatchWriteCodecTest {
   private static BatchIntent.Part createPart(int index) {
     Mutation mutation = new Mutation.Restricted(POSTCODES, Mutation.DELETE);
     if (index % 2 == 0) {
-      mutation = new Mutation.Recorded(new Author("token", null, null), 30, 0, mutation);
+      mutation = new Mutation.Recorded(new Author("token", null, null), 30, mutation);
     }
     return new BatchIntent.Part(
         index, new WriteCommand(RecordKey.of("cases", "case-" + index), mutation, null, ID));

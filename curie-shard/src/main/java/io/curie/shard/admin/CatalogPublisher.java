@@ -9,6 +9,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
+import io.curie.runtime.Address;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -20,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Brings a committed local change of the system table to every shard of the site. */
 public record CatalogPublisher(
@@ -38,17 +40,32 @@ public record CatalogPublisher(
   /** Responds once no shard serves with a copy that lacks a change from before this call. */
   void publishChanges(Consumer<Response> callback) {
     long layoutVersion = directory.getLayout().version();
-    syncAllShards(
+    broadcastSync(
         /* awaitsBuild= */ true,
-        (_, isComplete) ->
+        replies ->
             storeInQuorum(
                 isStored -> {
                   if (isStored) {
-                    awaitOldCopies(isComplete, layoutVersion, callback);
+                    awaitOldCopies(hasReachedAllCopies(replies), layoutVersion, callback);
                   } else {
                     callback.accept(UNPUBLISHED);
                   }
                 }));
+  }
+
+  /** Returns whether all shards have answered, and no other node has lately read from them. */
+  private static boolean hasReachedAllCopies(Map<Address, ReplicaReply> replies) {
+    Set<Integer> nodeIds = replies.keySet().stream().map(Address::node).collect(Collectors.toSet());
+    return replies.values().stream()
+        .allMatch(
+            reply ->
+                reply instanceof ReplicaReply.CatalogSynced synced
+                    && synced.leaseNodes() != null
+                    && nodeIds.containsAll(synced.leaseNodes()));
+  }
+
+  private void broadcastSync(boolean awaitsBuild, Consumer<Map<Address, ReplicaReply>> callback) {
+    siteClient.broadcast(_ -> new ReplicaRequest.SyncCatalog(awaitsBuild), SYNC_TIMEOUT, callback);
   }
 
   private void storeInQuorum(Consumer<Boolean> callback) {
@@ -97,9 +114,8 @@ public record CatalogPublisher(
    * Calls back with the indexes that some shard does not use yet, and whether all have answered.
    */
   void syncAllShards(boolean awaitsBuild, BiConsumer<Set<IndexDefinition>, Boolean> callback) {
-    siteClient.broadcast(
-        _ -> new ReplicaRequest.SyncCatalog(awaitsBuild),
-        SYNC_TIMEOUT,
+    broadcastSync(
+        awaitsBuild,
         replies -> {
           Set<IndexDefinition> building = new HashSet<>();
           for (ReplicaReply reply : replies.values()) {

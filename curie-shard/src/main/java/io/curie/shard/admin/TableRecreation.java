@@ -1,17 +1,24 @@
 package io.curie.shard.admin;
 
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.FormerWrites;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Creates a dropped table again. Its old indexes and options are deleted, and its history hidden,
+ * Creates a dropped table again. Its history is hidden, and its old indexes and options are deleted
  * unless a site that is cut off may still be using them. Those deletions have the contexts of reads
  * from while the table was dropped, so they cannot undo what followed another client's recreation.
  *
@@ -31,17 +38,54 @@ record TableRecreation(
         keys,
         callback,
         contexts ->
-            drops.barrier().awaitExchange(isUnused -> confirmDrop(keys, contexts, isUnused)));
+            drops.barrier().awaitExchange(isUnused -> readFormerWrites(keys, contexts, isUnused)));
   }
 
-  private void confirmDrop(List<String> keys, Map<String, byte[]> contexts, boolean isUnused) {
+  /**
+   * The table is found dropped and empty after this read, so none of those writes is to its
+   * successor, or has left a record.
+   */
+  private void readFormerWrites(List<String> keys, Map<String, byte[]> contexts, boolean isUnused) {
+    if (!contexts.containsKey(Catalog.getHistoryKey(table.name()))) {
+      confirmDrop(keys, contexts, isUnused, List.of());
+      return;
+    }
+    SiteClient siteClient = drops.siteClient().forClient(callback);
+    Scatter.start(
+        siteClient,
+        /* reservation= */ null,
+        siteClient.getAllPartitions(),
+        ReplicaReply.Sequences.class,
+        ReplicaRequest.ReadSequences::new,
+        parts -> {
+          Map<Integer, VersionVector> sequences = new TreeMap<>();
+          parts.forEach(part -> sequences.putAll(part.reply().sequencesByPartition()));
+          String key = Catalog.getFormerWritesKey(table.name());
+          Value definition = new FormerWrites(List.copyOf(sequences.values())).toDefinition();
+          confirmDrop(
+              keys,
+              contexts,
+              isUnused,
+              List.of(CatalogChange.put(key, definition).withContext(contexts.get(key))));
+        },
+        callback);
+  }
+
+  private void confirmDrop(
+      List<String> keys,
+      Map<String, byte[]> contexts,
+      boolean isUnused,
+      List<CatalogChange> firstChanges) {
     drops.withResolvedDrops(
         table.name()::equals,
         callback,
         catalog -> {
           if (catalog.getDroppedTables().contains(table.name())
               && keys.containsAll(catalog.listDroppedKeys(table.name()))) {
-            catalogService.applyChanges(listChanges(catalog, contexts, isUnused), callback);
+            // They precede the removal of the history's option, which a repeated request tests.
+            List<CatalogChange> changes = new ArrayList<>(firstChanges);
+            changes.addAll(listChanges(catalog, contexts, isUnused));
+            catalogService.applyChanges(changes, callback);
           } else {
             restart.accept(catalog);
           }
@@ -59,11 +103,6 @@ record TableRecreation(
                 ? CatalogChange.delete(key).withContext(contexts.get(key))
                 : CatalogChange.putFallback(key, Catalog.toDefinition(index.fields())));
       }
-    }
-    // It precedes the removal of the history's option, so that a repeated request still sees that.
-    if (isUnused && contexts.containsKey(Catalog.getHistoryKey(table.name()))) {
-      String key = Catalog.getGenerationKey(table.name(), catalog.getGeneration(table.name()) + 1);
-      changes.add(CatalogChange.put(key, Value.from(List.of())));
     }
     for (String key : catalog.listOptionKeys(table.name())) {
       if (isUnused && contexts.containsKey(key)) {

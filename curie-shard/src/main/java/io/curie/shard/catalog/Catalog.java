@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * table/NAME        [requiresContext]
  * types/TABLE       [[field, ...], [type, ...]]
  * history/TABLE     [days]
- * generation/TABLE/N []
+ * former_writes/TABLE [{@link FormerWrites}]
  * former/TABLE      [actor, ...]
- * retention/TABLE/GENERATION/DAYS []
+ * retention/TABLE/DAYS []
  * copy/TABLE/SOURCE []
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
@@ -46,20 +46,20 @@ public final class Catalog {
   /**
    * A table's definition.
    *
-   * @param generation counts the dropped tables of this name, whose history it does not inherit
    * @param formerActors the incarnations that had been retired when the name was first declared
-   * @param maxHistoryDays the longest retention that an entry of this generation may have
+   * @param formerWrites those to the dropped tables of this name, whose history it does not inherit
+   * @param maxHistoryDays the longest retention that an entry may have
    */
   public record Table(
       String name,
       boolean requiresContext,
       Map<FieldPath, FieldType> fieldTypes,
       int historyDays,
-      int generation,
       List<Integer> formerActors,
+      FormerWrites formerWrites,
       int maxHistoryDays) {
     public Table(String name, boolean requiresContext) {
-      this(name, requiresContext, Map.of(), 0, 0, List.of(), 0);
+      this(name, requiresContext, Map.of(), 0, List.of(), FormerWrites.NONE, 0);
     }
 
     public CurieException createHistoryError() {
@@ -89,8 +89,8 @@ public final class Catalog {
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Integer> historyDaysByTable = new HashMap<>();
-  private final Map<String, Integer> generationsByTable = new HashMap<>();
   private final Map<String, List<Integer>> formerActorsByTable = new HashMap<>();
+  private final Map<String, FormerWrites> formerWritesByTable = new HashMap<>();
   private final Map<String, Integer> maxHistoryDaysByTable = new HashMap<>();
   private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
   private final List<String> droppedTables = new ArrayList<>();
@@ -107,9 +107,9 @@ public final class Catalog {
   }
 
   /**
-   * Returns the definitions in the record {@code key}. Of concurrent ones, all credentials apply, a
-   * table requires contexts if any declaration does, a creation defeats a drop, and otherwise the
-   * displayed one applies.
+   * Returns the definitions in the record {@code key}. Of concurrent ones, all credentials and
+   * former writes apply, a table requires contexts if any declaration does, a creation defeats a
+   * drop, and otherwise the displayed one applies.
    */
   public static Map<String, Value> listDefinitions(String key, RecordBody body) {
     List<Value> candidates =
@@ -118,7 +118,7 @@ public final class Catalog {
             .toList();
     Map<String, Value> definitions = new HashMap<>();
     for (Value candidate : candidates) {
-      if (Credentials.isMultiValued(key)) {
+      if (Credentials.isMultiValued(key) || key.startsWith(getFormerWritesKey(""))) {
         definitions.put(key + VALUE_SEPARATOR + candidates.indexOf(candidate), candidate);
       } else if (candidate.equals(RECREATED) && key.startsWith(getDropKey(""))) {
         definitions.put(key, candidate);
@@ -138,13 +138,10 @@ public final class Catalog {
       case "former" ->
           formerActorsByTable.put(
               key[1], items.stream().map(item -> Math.toIntExact(item.asLong())).toList());
-      case "generation" -> generationsByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
+      case "former_writes" ->
+          formerWritesByTable.merge(key[1], FormerWrites.parse(items), FormerWrites::union);
       case "history" -> historyDaysByTable.put(key[1], Math.toIntExact(items.getFirst().asLong()));
-      case "retention" -> {
-        if (Integer.parseInt(key[2]) == getGeneration(key[1])) {
-          maxHistoryDaysByTable.merge(key[1], Integer.valueOf(key[3]), Math::max);
-        }
-      }
+      case "retention" -> maxHistoryDaysByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
       case "table" ->
           tables.put(
               key[1],
@@ -153,8 +150,8 @@ public final class Catalog {
                   items.getFirst().asBoolean(),
                   Map.of(),
                   historyDaysByTable.getOrDefault(key[1], 0),
-                  getGeneration(key[1]),
                   formerActorsByTable.getOrDefault(key[1], List.of()),
+                  formerWritesByTable.getOrDefault(key[1], FormerWrites.NONE),
                   Math.max(
                       historyDaysByTable.getOrDefault(key[1], 0),
                       maxHistoryDaysByTable.getOrDefault(key[1], 0))));
@@ -167,8 +164,8 @@ public final class Catalog {
                       table.requiresContext(),
                       parseTypes(items),
                       table.historyDays(),
-                      table.generation(),
                       table.formerActors(),
+                      table.formerWrites(),
                       table.maxHistoryDays()));
       case "drop" -> {
         if (items.isEmpty()) {
@@ -217,11 +214,6 @@ public final class Catalog {
     return table;
   }
 
-  /** Returns {@link Table#generation}, also of a dropped table. */
-  public int getGeneration(String table) {
-    return generationsByTable.getOrDefault(table, 0);
-  }
-
   /** Returns the tables that are hidden while they are empty. Their indexes stay defined. */
   public List<String> getDroppedTables() {
     return Collections.unmodifiableList(droppedTables);
@@ -232,7 +224,7 @@ public final class Catalog {
     List<String> keys = new ArrayList<>();
     listIndexes(table).forEach(index -> keys.add(getIndexKey(table, index.name())));
     keys.addAll(listOptionKeys(table));
-    keys.addAll(List.of(getTableKey(table), getDropKey(table)));
+    keys.addAll(List.of(getFormerWritesKey(table), getTableKey(table), getDropKey(table)));
     return keys;
   }
 
@@ -303,16 +295,16 @@ public final class Catalog {
     return "history/" + table;
   }
 
-  public static String getGenerationKey(String table, int generation) {
-    return "generation/" + table + "/" + generation;
-  }
-
   public static String getFormerActorsKey(String table) {
     return "former/" + table;
   }
 
+  public static String getFormerWritesKey(String table) {
+    return "former_writes/" + table;
+  }
+
   public static String getRetentionKey(Table table, int days) {
-    return "retention/" + table.name() + "/" + table.generation() + "/" + days;
+    return "retention/" + table.name() + "/" + days;
   }
 
   public static String getCopyKey(String table, String source) {

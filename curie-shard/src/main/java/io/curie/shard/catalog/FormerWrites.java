@@ -7,11 +7,12 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The writes that a site had applied when it created a dropped table again during a split. Their
- * history is that of the dropped table. A generation cannot tell them from the writes of a site
- * that has not learned of the drop, whose records and history stay.
+ * The writes that a site had applied when it created a dropped table again. Their history is that
+ * of the dropped table. Any other write keeps its history, also one of a site that had not learned
+ * of the drop or of the creation.
  *
  * @param sequencesByPartition empty if the table has no such writes
  */
@@ -20,13 +21,32 @@ public record FormerWrites(List<VersionVector> sequencesByPartition) {
 
   static FormerWrites parse(List<Value> items) {
     var reader = new ByteReader(Base64.getDecoder().decode(items.getFirst().asString()));
-    return new FormerWrites(reader.readList(VersionVector::decode));
+    List<Integer> actors = reader.readList(ByteReader::readInt);
+    List<VersionVector> vectors = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      VersionVector sequences = VersionVector.EMPTY;
+      for (int actor : actors) {
+        long sequence = reader.readVarLong();
+        sequences = sequence == 0 ? sequences : sequences.with(actor, sequence);
+      }
+      vectors.add(sequences);
+    }
+    return new FormerWrites(vectors);
   }
 
+  /** Lists the actors once, because every node holds the result. */
   public Value toDefinition() {
-    byte[] bytes =
-        new ByteWriter().writeList(sequencesByPartition, VersionVector::encode).toByteArray();
-    return Value.from(List.of(Base64.getEncoder().encodeToString(bytes)));
+    VersionVector all =
+        sequencesByPartition.stream().reduce(VersionVector.EMPTY, VersionVector::max);
+    List<Integer> actors = IntStream.range(0, all.size()).mapToObj(all::getActor).toList();
+    var writer =
+        new ByteWriter()
+            .writeList(actors, (actor, output) -> output.writeInt(actor))
+            .writeVarInt(sequencesByPartition.size());
+    for (VersionVector sequences : sequencesByPartition) {
+      actors.forEach(actor -> writer.writeVarLong(sequences.get(actor)));
+    }
+    return Value.from(List.of(Base64.getEncoder().encodeToString(writer.toByteArray())));
   }
 
   public VersionVector getSequences(int partition) {

@@ -18,9 +18,9 @@ import java.util.function.Consumer;
 
 /** The gateway side of a read of a record's history. */
 public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens tokens) {
-  static ReplicaRequest.HistoryScope createScope(Catalog.Table table) {
+  static ReplicaRequest.HistoryScope createScope(Catalog.Table table, int partition) {
     return new ReplicaRequest.HistoryScope(
-        table.generation(), table.maxHistoryDays(), table.formerActors());
+        table.maxHistoryDays(), table.formerActors(), table.formerWrites().getSequences(partition));
   }
 
   public void readHistory(Catalog.Table table, ReadHistory request, Consumer<Response> callback) {
@@ -41,7 +41,8 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
         siteClient.forClient(callback),
         key.partition(),
         ReplicaReply.History.class,
-        new ReplicaRequest.ReadHistoryRows(key, createScope(table), after, request.limit()),
+        new ReplicaRequest.ReadHistoryRows(
+            key, createScope(table, key.partition()), after, request.limit()),
         page -> {
           byte[] cursor = null;
           if (page.next() != null) {

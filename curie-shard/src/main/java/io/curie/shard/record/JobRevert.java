@@ -117,7 +117,7 @@ public final class JobRevert {
         new ReplicaRequest.PlanReverts(
             partition,
             request.table(),
-            HistoryService.createScope(guard.getTable()),
+            HistoryService.createScope(guard.getTable(), partition),
             request.job(),
             lastKey,
             /* isOnlyKey= */ false,
@@ -182,7 +182,8 @@ public final class JobRevert {
                 failRecord(index, failure);
               }
             });
-    sendWrite(write, key.key(), mutation, WriteId.of(new IdempotencyKey.Serial(source, 0), 0));
+    WriteId id = WriteId.of(new IdempotencyKey.Serial(source, 0), 0);
+    guard.confirmToken(() -> sendWrite(write, key.key(), mutation, id), write::fail);
   }
 
   /** A site's versions sort by their bytes. */
@@ -209,7 +210,7 @@ public final class JobRevert {
         new ReplicaRequest.PlanReverts(
             key.partition(),
             request.table(),
-            HistoryService.createScope(guard.getTable()),
+            HistoryService.createScope(guard.getTable(), key.partition()),
             request.job(),
             key.key(),
             /* isOnlyKey= */ true,

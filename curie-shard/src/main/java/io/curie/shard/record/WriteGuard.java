@@ -31,11 +31,15 @@ final class WriteGuard {
   private Catalog.Table table;
   private long catalogEpoch;
 
+  /** The copy with which the token was last found valid. */
+  private Catalog checkedCatalog;
+
   /** The request's token is checked again if {@code callback} is a {@link ClientCallback}. */
   WriteGuard(CatalogCache catalogs, Catalog.Table table, Consumer<?> callback) {
     this.catalogs = catalogs;
     this.table = table;
     this.callback = callback;
+    checkedCatalog = catalogs.get();
     // The gateway reads the current epoch before it authorizes a change of the definitions.
     catalogEpoch =
         table.name().equals(Limits.SYSTEM_TABLE) ? CONFIRMED : catalogs.getCatalogEpoch();
@@ -61,7 +65,7 @@ final class WriteGuard {
     }
     Author author = ClientCallback.getAuthor(callback);
     if (table.historyDays() > 0) {
-      return new Mutation.Recorded(author, table.historyDays(), table.generation(), restricted);
+      return new Mutation.Recorded(author, table.historyDays(), restricted);
     }
     // The caller expects that the job can be reverted.
     return author.job() == null ? restricted : new Mutation.Refuse(table.createHistoryError());
@@ -89,8 +93,27 @@ final class WriteGuard {
     }
   }
 
+  /** Precedes each write of a long request, so that none starts after its token's revocation. */
+  void confirmToken(Runnable onSuccess, Consumer<Failure> onFailure) {
+    if (!catalogs.hasExpired() && catalogs.get().equals(checkedCatalog)) {
+      onSuccess.run();
+    } else {
+      checkToken(onSuccess, onFailure);
+    }
+  }
+
   /** Follows a leader's refusal, whose reply has told this shard the current catalog epoch. */
   void repeatChecks(Runnable onSuccess, Consumer<Failure> onFailure) {
+    checkToken(
+        () -> {
+          table = Objects.requireNonNullElse(catalogs.get().findTable(table.name()), table);
+          catalogEpoch = CONFIRMED;
+          onSuccess.run();
+        },
+        onFailure);
+  }
+
+  private void checkToken(Runnable onSuccess, Consumer<Failure> onFailure) {
     catalogs.awaitFreshCopy(
         isFresh -> {
           if (!isFresh) {
@@ -98,8 +121,7 @@ final class WriteGuard {
           } else if (ClientCallback.hasInvalidToken(callback)) {
             onFailure.accept(ClientCallback.TOKEN_INVALIDATED);
           } else {
-            table = Objects.requireNonNullElse(catalogs.get().findTable(table.name()), table);
-            catalogEpoch = CONFIRMED;
+            checkedCatalog = catalogs.get();
             onSuccess.run();
           }
         });

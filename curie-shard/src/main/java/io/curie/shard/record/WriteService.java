@@ -117,7 +117,8 @@ public final class WriteService {
                     onResult.accept(result);
                   });
           write.setLagListener(onLag);
-          sendOperation(guard, operation, size, ids.get(), index, write);
+          guard.confirmToken(
+              () -> sendOperation(guard, operation, size, ids.get(), index, write), write::fail);
         };
     var write = new BulkWrite(siteClient, bulk, bulkSize, writer, callback);
     long hashedBytes =

@@ -63,6 +63,7 @@ public final class CatalogExecutor {
         callback,
         replicas -> {
           Snapshot current = getSnapshot(replicas.get(Partitioner.SYSTEM_PARTITION));
+          catalogs.getLeases().recordLease(request.leaseNode());
           boolean isKnown = current.digest() == request.knownDigest();
           callback.accept(
               new ReplicaReply.Definitions(
@@ -147,7 +148,8 @@ public final class CatalogExecutor {
             callback.accept(
                 new ReplicaReply.CatalogSynced(
                     indexBuilder.listBuildingIndexes(),
-                    indexBuilder.getReplacedIndexes().listUnusedSuccessors()));
+                    indexBuilder.getReplacedIndexes().listUnusedSuccessors(),
+                    catalogs.getLeases().listNodes()));
     catalogs.refresh(
         isCurrent -> {
           if (!isCurrent) {

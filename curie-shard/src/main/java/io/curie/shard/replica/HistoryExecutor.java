@@ -1,5 +1,7 @@
 package io.curie.shard.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.HistoryAccess;
@@ -31,6 +33,8 @@ import io.curie.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +151,7 @@ public record HistoryExecutor(
         RecordedWrite write = RecordedWrite.fromRow(row);
         lastId = write.getId();
         HistoryEntry entry =
-            isApplied(row, rows.sequences()) && write.generation() >= request.scope().generation()
+            isApplied(row, rows.sequences()) && isInScope(row, request.scope())
                 ? access.render(write, siteNames)
                 : null;
         if (entry != null && write.getExpiryMillis() > nowMillis) {
@@ -160,6 +164,25 @@ public record HistoryExecutor(
               : null;
       return new ReplicaReply.History(entries, next, rows.pendingSites(), rows.sizeBytes());
     }
+  }
+
+  public void readSequences(ReplicaRequest.ReadSequences request, ReplicaCall call) {
+    readBatcher.await(
+        request.partitions(),
+        Partition.CURRENT_RECORDS,
+        call,
+        replicas -> {
+          Map<Integer, VersionVector> sequences = new TreeMap<>();
+          request.partitions().stream()
+              .forEach(
+                  partition -> sequences.put(partition, replicas.get(partition).getSequences()));
+          call.accept(new ReplicaReply.Sequences(sequences));
+        });
+  }
+
+  /** Returns false for a write to a dropped table of the same name. */
+  private static boolean isInScope(CrdtRecord row, ReplicaRequest.HistoryScope scope) {
+    return !isApplied(row, scope.formerSequences());
   }
 
   /** A restore adds its rows before its records become visible. */
@@ -181,7 +204,11 @@ public record HistoryExecutor(
         Stream.concat(
             history.listGaps().stream().map(HistoryGap::actor),
             history.listMissingActorsSince(firstDay, job).stream()
-                .filter(actor -> !scope.formerActors().contains(actor))));
+                .filter(actor -> !scope.formerActors().contains(actor))
+                .filter(
+                    actor ->
+                        requireNonNull(history.findMissingRange(actor)).lastSequence()
+                            > scope.formerSequences().get(actor))));
   }
 
   private List<String> listPendingSites(Partition replica) {
@@ -243,7 +270,8 @@ public record HistoryExecutor(
     var index = new HistoryIndex(partition);
     List<RevertPlanner.Result> results = new ArrayList<>();
     boolean hasExpiredWrite =
-        index.hasExpiredWrite(reader, request.table(), request.scope().generation(), request.job());
+        index.hasExpiredWrite(
+            reader, request.table(), request.scope().formerSequences(), request.job());
     long totalBytes = 0;
     RecordKey key = request.key();
     for (int count = 0; count < request.limit() && totalBytes < PAGE_BYTES; count++) {
@@ -264,8 +292,7 @@ public record HistoryExecutor(
           var stored = StoredWrite.fromRow(row);
           sizeBytes += row.getSizeBytes();
           lastId = stored.write().getId();
-          if (isApplied(row, sequences)
-              && stored.write().generation() >= request.scope().generation()) {
+          if (isApplied(row, sequences) && isInScope(row, request.scope())) {
             history.add(stored);
           }
         }

@@ -70,6 +70,7 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.FindRoute _,
           ReplicaRequest.ReadTerms _,
           ReplicaRequest.ListStoredTables _,
+          ReplicaRequest.ReadSequences _,
           ReplicaRequest.SyncCatalog _,
           ReplicaRequest.ReadCatalogCopy _,
           ReplicaRequest.ReadVerificationProgress _,

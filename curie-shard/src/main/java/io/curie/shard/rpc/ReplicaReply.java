@@ -105,6 +105,9 @@ public interface ReplicaReply {
     }
   }
 
+  @Tag(122)
+  record Sequences(Map<Integer, VersionVector> sequencesByPartition) implements ReplicaReply {}
+
   @Tag(70)
   record Tables(List<String> names) implements ReplicaReply {}
 
@@ -300,10 +303,16 @@ public interface ReplicaReply {
   record Definitions(@Fixed long version, @Nullable Value definitions, long catalogEpoch)
       implements ReplicaReply {}
 
-  /** The indexes that the shard has yet to build. */
+  /**
+   * The indexes that the shard has yet to build.
+   *
+   * @param leaseNodes those that have lately read the catalog from the shard, or null if unknown
+   */
   @Tag(14)
   record CatalogSynced(
-      List<IndexDefinition> buildingIndexes, List<IndexDefinition> unusedSuccessors)
+      List<IndexDefinition> buildingIndexes,
+      List<IndexDefinition> unusedSuccessors,
+      @Nullable List<Integer> leaseNodes)
       implements ReplicaReply {}
 
   /** A page of a pinned state. */

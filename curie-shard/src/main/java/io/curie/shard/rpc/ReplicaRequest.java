@@ -248,9 +248,14 @@ public sealed interface ReplicaRequest {
   @Tag(60)
   record ReadVerificationProgress() implements ReplicaRequest {}
 
-  /** Reads the system table; {@link ReplicaReply.Definitions}. */
+  /**
+   * Reads the system table; {@link ReplicaReply.Definitions}.
+   *
+   * @param leaseNode the sender's node, or null if that knows that it is not in the layout
+   */
   @Tag(7)
-  record ReadCatalog(@Fixed long knownDigest) implements ReplicaRequest {}
+  record ReadCatalog(@Fixed long knownDigest, @Nullable Integer leaseNode)
+      implements ReplicaRequest {}
 
   /**
    * Makes the shard refresh its catalog; {@link ReplicaReply.CatalogSynced}.
@@ -262,7 +267,8 @@ public sealed interface ReplicaRequest {
 
   /** Reads the shard's own copy of the catalog; {@link ReplicaReply.Definitions}. */
   @Tag(50)
-  record ReadCatalogCopy(@Fixed long knownVersion) implements ReplicaRequest {}
+  record ReadCatalogCopy(@Fixed long knownVersion, @Nullable Integer leaseNode)
+      implements ReplicaRequest {}
 
   /** Makes {@code copy}, or a newer one, durable on the shard; {@link ReplicaReply.Confirmed}. */
   @Tag(51)
@@ -343,10 +349,17 @@ public sealed interface ReplicaRequest {
    *
    * @param retentionDays the table's longest {@code history_days}, or 0 if that is unknown
    * @param formerActors the incarnations that had ended before the table was created
+   * @param formerSequences the partition's writes that were to a dropped table
    */
   @Encoded
   record HistoryScope(
-      int generation, int retentionDays, List<@Encoded.Signed Integer> formerActors) {}
+      int retentionDays,
+      List<@Encoded.Signed Integer> formerActors,
+      VersionVector formerSequences) {}
+
+  /** Reads what each of {@code partitions} has applied; {@link ReplicaReply.Sequences}. */
+  @Tag(122)
+  record ReadSequences(BitSet partitions) implements ReplicaRequest {}
 
   /** Reads up to {@code limit} writes of a record's history; {@link ReplicaReply.History}. */
   @Tag(120)

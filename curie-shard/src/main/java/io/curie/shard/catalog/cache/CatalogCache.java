@@ -84,6 +84,7 @@ public final class CatalogCache {
   private final Store store;
   private final IndexBuilder indexBuilder;
   private final CatalogQuorum quorum;
+  private final CatalogLeases leases;
   private final EpochWatermark watermark;
   private final Consumer<Runnable> checkpointRequester;
 
@@ -135,6 +136,7 @@ public final class CatalogCache {
         bytes == null
             ? new CatalogCopy(CatalogCopy.NO_VERSION, Value.from(Map.of()), /* catalogEpoch= */ 0)
             : FORMAT.fromBytes(bytes);
+    leases = new CatalogLeases(siteClient, /* isRestart= */ bytes != null);
     catalog = new Catalog(stored.definitions());
     checkedVersion = stored.version();
     defineIndexes();
@@ -174,6 +176,14 @@ public final class CatalogCache {
     return newExpiryNanos;
   }
 
+  private @Nullable Integer getLeaseNode() {
+    return isNodeInLayout() ? siteClient.environment().address().node() : null;
+  }
+
+  public CatalogLeases getLeases() {
+    return leases;
+  }
+
   private boolean isNodeInLayout() {
     SiteLayout layout = directory.getLayout();
     if (layout.version() != checkedLayoutVersion) {
@@ -210,7 +220,7 @@ public final class CatalogCache {
     isReadingQuorum = true;
     long newExpiryNanos = startLease();
     quorum.readCopies(
-        checkedVersion,
+        new ReplicaRequest.ReadCatalogCopy(checkedVersion, getLeaseNode()),
         copies -> {
           isReadingQuorum = false;
           if (copies.isEmpty()) {
@@ -239,6 +249,7 @@ public final class CatalogCache {
 
   /** Answers as a member of the quorum. */
   public ReplicaReply readCopy(ReplicaRequest.ReadCatalogCopy request) {
+    leases.recordLease(request.leaseNode());
     return new ReplicaReply.Definitions(
         checkedVersion,
         checkedVersion > request.knownVersion() ? stored.definitions() : null,
@@ -332,7 +343,7 @@ public final class CatalogCache {
         siteClient,
         Partitioner.SYSTEM_PARTITION,
         ReplicaReply.Definitions.class,
-        new ReplicaRequest.ReadCatalog(catalog.getDigest()),
+        new ReplicaRequest.ReadCatalog(catalog.getDigest(), getLeaseNode()),
         reply -> {
           Value definitions = Objects.requireNonNullElse(reply.definitions(), known.definitions());
           if (known.equals(stored)) {

@@ -27,27 +27,30 @@ record CatalogQuorum(SiteClient siteClient, SiteDirectory directory, EpochServic
 
   /**
    * Passes the members' copies to {@code callback}, with the definitions of those that are newer
-   * than {@code knownVersion}. A minority's are withheld, or a wiped member would vouch for one.
+   * than the version in {@code request}. A minority's are withheld, or a wiped member would vouch
+   * for one.
    */
-  void readCopies(long knownVersion, Consumer<List<ReplicaReply.Definitions>> callback) {
+  void readCopies(
+      ReplicaRequest.ReadCatalogCopy request, Consumer<List<ReplicaReply.Definitions>> callback) {
     // This fails for a shard that reaches only former members, or those with rolled-back disks.
     epochs.readCurrentEpoch(
         epoch -> {
           if (epoch == null) {
             callback.accept(List.of());
           } else {
-            readMembers(knownVersion, callback);
+            readMembers(request, callback);
           }
         });
   }
 
-  private void readMembers(long knownVersion, Consumer<List<ReplicaReply.Definitions>> callback) {
+  private void readMembers(
+      ReplicaRequest.ReadCatalogCopy request, Consumer<List<ReplicaReply.Definitions>> callback) {
     List<Address> members = listMembers();
     List<ReplicaReply> replies = new ArrayList<>();
     List<ReplicaReply.Definitions> copies = new ArrayList<>();
     callMembers(
         members,
-        new ReplicaRequest.ReadCatalogCopy(knownVersion),
+        request,
         READ_TIMEOUT,
         reply -> {
           replies.add(reply);
