@@ -45,6 +45,9 @@ final class WeightController {
    */
   private static final int REPLICAS_PER_SLOW_ROUND = 24;
 
+  /** Near saturation, queues build up on one shard after another for about a second each. */
+  private static final int BUSY_SLOW_ROUND_COUNT = 8;
+
   /** A catch-up causes bursts of delay, on one shard after another, for up to this long. */
   private static final int CATCH_UP_SLOW_ROUND_COUNT = 20;
 
@@ -115,6 +118,9 @@ final class WeightController {
       int burstRoundCount =
           Math.max(
               replicaCount / REPLICAS_PER_SLOW_ROUND, isCatchingUp ? CATCH_UP_SLOW_ROUND_COUNT : 0);
+      if (computeNormalLimitMicros() > MAX_NORMAL_RATIO * NORMAL_DELAY_FLOOR_MICROS) {
+        burstRoundCount = Math.max(burstRoundCount, BUSY_SLOW_ROUND_COUNT);
+      }
       return consecutiveSlowRoundCount >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : burstRoundCount);
     }
 

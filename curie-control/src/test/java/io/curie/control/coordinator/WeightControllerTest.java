@@ -47,6 +47,15 @@ final class WeightControllerTest {
   }
 
   @Test
+  void onlyTwoSecondsOfDelayMoveLoadToBusyPeers() {
+    runRounds(7, 16, 16, 200, 16, 16);
+    assertThat(controller.listReducedWeights()).isEmpty();
+
+    runRounds(2, 16, 16, 200, 16, 16);
+    assertThat(controller.listReducedWeights()).map(ShardWeight::node).containsExactly(2);
+  }
+
+  @Test
   void shardWithHundredsOfLeadershipsKeepsThemThroughABurstOfDelay() {
     var cluster = new ClusterConfig(CLUSTER.sites(), 1024, 1, new byte[32]);
     layout = Placement.createLayout(cluster, 0);
