@@ -78,7 +78,8 @@ public final class PinnedState {
             List.of(
                 new RowPrefix(StoreTable.METADATA, RecordStore.getRevisionKey(partition)),
                 new RowPrefix(StoreTable.RECORDS, StoreKeys.getPartitionPrefix(partition)),
-                new RowPrefix(StoreTable.CHANGES, StoreKeys.getPartitionPrefix(partition))));
+                new RowPrefix(StoreTable.CHANGES, StoreKeys.getPartitionPrefix(partition)),
+                new RowPrefix(StoreTable.STREAMS, new HistoryIndex(partition).getJobsPrefix())));
   }
 
   /** Releases the snapshot once the running reads have ended. */

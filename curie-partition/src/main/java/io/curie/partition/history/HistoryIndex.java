@@ -210,10 +210,15 @@ public record HistoryIndex(int partition) {
     return new Batch(items, null);
   }
 
+  /** Returns the prefix of the rows that {@link #readJobs} reads. */
+  public byte[] getJobsPrefix() {
+    return startKey('j').toByteArray();
+  }
+
   /** Returns the jobs of all stored rows, with one seek for each. */
   public JobSet readJobs(StoreReader reader) {
     List<String> jobs = new ArrayList<>();
-    byte[] from = startKey('j').toByteArray();
+    byte[] from = getJobsPrefix();
     byte[] end = StoreKeys.getPrefixEnd(from);
     while (jobs.size() <= JobSet.MAX_JOB_COUNT) {
       try (StoreCursor cursor = reader.openCursor(StoreTable.STREAMS, from, end, false)) {
