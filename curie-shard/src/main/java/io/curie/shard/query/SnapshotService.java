@@ -131,7 +131,7 @@ public final class SnapshotService {
         siteClient.withSnapshot(snapshot),
         Partitioner.SYSTEM_PARTITION,
         ReplicaReply.Definitions.class,
-        new ReplicaRequest.ReadCatalog(current.getDigest()),
+        new ReplicaRequest.ReadCatalog(current.getDigest(), /* leaseNode= */ null),
         reply -> {
           catalogsBySnapshot.keySet().removeIf(id -> id.hasEnded(epochs.getLatestEpoch()));
           Value definitions = reply.definitions();
