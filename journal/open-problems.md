@@ -32,7 +32,6 @@ None of these has been reproduced with a control, and none has a test.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
-- A removed node that reaches the replicas, but never learns the layout that lacks it, [could accept](bugs/new-node-misses-revocation.md) a revoked token for 2 s.
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
 
@@ -43,7 +42,7 @@ None of these has been reproduced with a control, and none has a test.
 - `restore-table` accepts its source as the target, and then brings back deleted records. A restore or rejoin does not compare the resulting records. One damaged salvage of a running site blocks a rejoin.
 - `backup create` of 0.3.1 fails against nodes of 0.3.0 with a decoding error. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
 - A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted.
-- `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly. `SiteClock` trusts announcements that were queued during a pause.
+- `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The reference model of reverts covers registers, elements, objects, counters and forms, but not the marks of deletes. Those are compared only with the record before the job. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
 - Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
 
@@ -57,8 +56,6 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Access, clients and import
 
-- A write to another region's erased key gets 410, which shows the erasure. A regional token's delete of an absent key can use up another writer's idempotency key for that record. A bulk continues after its token's revocation once one operation was accepted.
-- No test compares the responses of two clusters that differ only in what a token may not see.
 - If a later page fails, Python's `revert_job` drops the earlier results. The three clients share no set of fault scenarios.
 - An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
 

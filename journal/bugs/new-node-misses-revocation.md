@@ -9,5 +9,6 @@
 - **Cost.** One round to the coordinator per change. Without a coordinator, or during a change of the layout, a change takes 2 s.
 - **A node outside the layout.** One that was removed or never added, but runs, gets no broadcast either. Random simulations found that in 2 of 300 seeds. Its copy now never counts as fresh, so each of its requests
   reads the system partition, and a copy that it read before its addition does not count afterward (`RevocationTest.nodeOutsideTheLayoutRefusesARevokedToken`).
-- **Not examined.** A removed node that reaches the replicas, but never learns the layout that lacks it. It would accept a revoked token for at most 2 s.
+- **A node that misses its removal.** A design review suspected, and the simulator showed, that it accepted a revoked token for up to 2 s. Each shard now remembers which nodes have lately read the catalog from it, and a change waits
+  the 2 s unless its broadcast has reached all of them. It also waits while a shard has just restarted, and so has forgotten them (`RevocationTest.removedNodeThatMissesItsRemovalRefusesARevokedToken`).
 - **Test.** `CatalogFreshnessTest.revocationOutlastsOldCopiesOnlyIfItsGatewayMayNotKnowAllNodes`.
