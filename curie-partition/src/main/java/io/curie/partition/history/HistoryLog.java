@@ -18,7 +18,9 @@ import io.curie.storage.StoreTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,7 @@ public final class HistoryLog implements HistoryView {
       List<HistoryGap> gaps,
       List<MissingHistory.Entry> missing,
       @Nullable StagedRestore restore,
-      boolean hasVersion4Gaps) {}
+      List<@Encoded.Fixed Integer> version4Actors) {}
 
   /** The latest restore or catch-up that has begun to stage its rows. It may have been aborted. */
   @Encoded
@@ -63,7 +65,7 @@ public final class HistoryLog implements HistoryView {
 
   private final MissingHistory missing;
   private @Nullable StagedRestore restore;
-  private boolean hasVersion4Gaps;
+  private final Set<Integer> version4Actors = new TreeSet<>();
 
   /** The day on which the first row expires. */
   private int firstDay = HistoryIndex.NO_DAY;
@@ -78,7 +80,7 @@ public final class HistoryLog implements HistoryView {
     missing = new MissingHistory(saved == null ? List.of() : saved.missing());
     if (saved != null) {
       restore = saved.restore();
-      hasVersion4Gaps = saved.hasVersion4Gaps();
+      version4Actors.addAll(saved.version4Actors());
       firstDay = saved.firstDay();
       saved.gaps().forEach(gap -> gapsByActor.put(gap.actor(), gap));
     }
@@ -90,7 +92,7 @@ public final class HistoryLog implements HistoryView {
   }
 
   public Saved save() {
-    return new Saved(firstDay, listGaps(), missing.save(), restore, hasVersion4Gaps);
+    return new Saved(firstDay, listGaps(), missing.save(), restore, List.copyOf(version4Actors));
   }
 
   @Override
@@ -129,21 +131,10 @@ public final class HistoryLog implements HistoryView {
   }
 
   @Override
-  public boolean hasVersion4Gaps() {
-    return hasVersion4Gaps;
-  }
-
-  /**
-   * Version 4 did not record whether a rejoin or restore had brought the rows of a gap. It was
-   * about to end the gaps of the {@code closedActors} without a loss, so they count as none.
-   */
-  public void adoptVersion4Gaps(List<Integer> closedActors) {
-    hasVersion4Gaps = false;
-    for (HistoryGap gap : gapsByActor.values()) {
-      if (closedActors.contains(gap.actor())) {
-        missing.narrowRange(gap, /* remaining= */ null, JobSet.EMPTY);
-      }
-    }
+  public List<HistoryGap> listVersion4Gaps() {
+    return version4Actors.isEmpty()
+        ? List.of()
+        : listGaps().stream().filter(gap -> version4Actors.contains(gap.actor())).toList();
   }
 
   @Override
@@ -216,7 +207,9 @@ public final class HistoryLog implements HistoryView {
       if (!gapsByActor.containsKey(filledGap.actor())) {
         missing.recordLoss(filledGap.actor(), day);
       }
-      hasVersion4Gaps &= !gapsByActor.isEmpty();
+    }
+    if (!isFinal || !gapsByActor.containsKey(filledGap.actor())) {
+      version4Actors.remove(filledGap.actor());
     }
   }
 
@@ -290,7 +283,9 @@ public final class HistoryLog implements HistoryView {
         HistoryGap gap = gapsByActor.get(actor);
         long afterSequence = gap == null ? before.get(actor) : gap.afterSequence();
         gapsByActor.put(actor, new HistoryGap(actor, afterSequence, after.get(actor)));
-        hasVersion4Gaps |= staged == null;
+        if (staged == null) {
+          version4Actors.add(actor);
+        }
       }
     }
     byte[] prefix = index.startKey('x').toByteArray();

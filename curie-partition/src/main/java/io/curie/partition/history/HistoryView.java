@@ -30,8 +30,8 @@ public interface HistoryView {
   /** Returns whether {@code sourceActor} has no more of the missing history of {@code actor}. */
   boolean isDrained(int actor, int sourceActor);
 
-  /** Returns whether {@link HistoryLog#adoptVersion4Gaps} must precede any exchange of history. */
-  boolean hasVersion4Gaps();
+  /** Returns the gaps that format version 4 has opened, and of which no pull has ended since. */
+  List<HistoryGap> listVersion4Gaps();
 
   boolean isEmpty();
 

@@ -68,11 +68,8 @@ final class HistoryLeader {
     if (isClosed || !group.hasDiskSpace()) {
       return;
     }
-    if (state.getHistory().hasVersion4Gaps()) {
-      if (!isAdopting) {
-        isAdopting = true;
-        propose(new Command.AdoptHistoryGaps(), () -> isAdopting = false);
-      }
+    if (!state.getHistory().listVersion4Gaps().isEmpty()) {
+      adoptGap(state.getHistory().listVersion4Gaps().getFirst());
       return;
     }
     // The records of a running catch-up come first.
@@ -99,6 +96,22 @@ final class HistoryLeader {
               services.work().submit(WorkClass.CLEANUP, this::poll);
             });
       }
+    }
+  }
+
+  /**
+   * Version 4 did not record whether a rejoin or restore had brought the rows of a gap. It was
+   * about to end the gap of a retired actor without a loss, so nothing of that one counts as
+   * missing.
+   */
+  private void adoptGap(HistoryGap gap) {
+    if (!isAdopting) {
+      isAdopting = true;
+      HistoryGap missing = state.getClosedActors().contains(gap.actor()) ? null : gap;
+      propose(
+          new Command.EndHistoryPull(
+              gap, missing, JobSet.ALL, /* isFinal= */ false, null, HistoryIndex.NO_DAY),
+          () -> isAdopting = false);
     }
   }
 
@@ -148,7 +161,7 @@ final class HistoryLeader {
   void receive(Address sender, HistoryMessage message) {
     PeerLink link = streams.getLink(sender.site());
     // A link is unusable if the sites have diverged, or one of them is fenced.
-    if (!link.isUsable() || state.getHistory().hasVersion4Gaps()) {
+    if (!link.isUsable() || !state.getHistory().listVersion4Gaps().isEmpty()) {
       return;
     }
     switch (message) {

@@ -60,7 +60,7 @@ public final class PartitionMigration {
       target.writeVarInt(0).writeVarInt(HistoryIndex.NO_DAY);
       JobSetCodec.encode(JobSet.ALL, target);
     }
-    target.writeBoolean(false).writeBoolean(!gaps.isEmpty());
+    target.writeBoolean(false).writeList(gaps, (gap, output) -> output.writeInt(gap.actor()));
   }
 
   /** Converts the part {@code changes}, which gains an empty list of runs. */

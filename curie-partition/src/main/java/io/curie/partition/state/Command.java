@@ -241,10 +241,6 @@ public sealed interface Command {
     }
   }
 
-  /** Runs {@link HistoryLog#adoptVersion4Gaps}. */
-  @Tag(123)
-  record AdoptHistoryGaps() implements Command {}
-
   /** Runs {@link HistoryLog#removeExpired}. */
   @Tag(121)
   record ExpireHistory(int day) implements Command {}

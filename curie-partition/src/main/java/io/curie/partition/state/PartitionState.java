@@ -514,7 +514,6 @@ public final class PartitionState implements PartitionView {
       }
       case Command.AddHistory add -> history.addItems(add.items(), add.filledGap());
       case Command.EndHistoryPull end -> end.applyTo(history);
-      case Command.AdoptHistoryGaps _ -> history.adoptVersion4Gaps(getClosedActors());
       case Command.ExpireHistory(int day) -> history.removeExpired(day);
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
       case Command.ApplyRows step -> rows.runStep(step.keyCount());

@@ -32,7 +32,7 @@ final class HistoryMigrationTest {
                 List.of(gap),
                 List.of(new MissingHistory.Entry(gap, List.of(), HistoryIndex.NO_DAY, JobSet.ALL)),
                 null,
-                /* hasVersion4Gaps= */ true));
+                /* version4Actors= */ List.of(2)));
   }
 
   @Test
@@ -49,12 +49,15 @@ final class HistoryMigrationTest {
     var history = new HistoryLog(records, 0, listener, null);
     history.recordCatchUp(
         1, VersionVector.EMPTY, VersionVector.EMPTY.with(1, 9).with(2, 9), List.of());
-    assertThat(history.hasVersion4Gaps()).isTrue();
+    var retired = new HistoryGap(1, 0, 9);
+    var live = new HistoryGap(2, 0, 9);
+    assertThat(history.listVersion4Gaps()).containsExactly(retired, live);
 
-    history.adoptVersion4Gaps(List.of(1));
+    history.endPull(retired, null, JobSet.ALL, /* isFinal= */ false, null, HistoryIndex.NO_DAY);
+    history.endPull(live, live, JobSet.ALL, /* isFinal= */ false, null, HistoryIndex.NO_DAY);
 
-    assertThat(history.hasVersion4Gaps()).isFalse();
+    assertThat(history.listVersion4Gaps()).isEmpty();
     assertThat(history.listGaps()).hasSize(2);
-    assertThat(history.listMissingRanges()).containsExactly(new HistoryGap(2, 0, 9));
+    assertThat(history.listMissingRanges()).containsExactly(live);
   }
 }
