@@ -5,6 +5,7 @@
 - **Cause:** A map had the time of its latest member. The updates of a replay could not order types. An edit replaced the only entry that made the conflict ordered by time.
 - **Fix:** A timed register hides the older whole objects, as a later empty object would, and the conflict lists them. A replay ends with `DisplayType` edits. An edit of a value that is displayed for its time keeps that order.
 - **Failed attempt:** One write for all paths made a hidden map as late as its `null`. The deepest paths now come first.
-- **Still open:** Elements, increments and dotted names that precede the `null` return with a later one. A conflict has no way to list two sets or two maps without a marker, to discard one of them, or to import them. Suppressing the older ones would discard data by its timestamp.
+- **Second fix:** `Retractions` lists the earlier elements as one array, and each earlier write of dotted names as an object. Ids, discards and copies then treat them like any other value.
+- **Still open:** A run of increments has one total and one time, so its part before the `null` is unknown. A set inside a map belongs to all of its objects. Suppressing such values would discard data by its timestamp.
 - **Cost:** The wire protocol has the edit 10.
 - **Tests:** `RetractionTest`, `EventTimeTest.concurrentLaterMemberDoesNotDisplayARetractedReport`, `replayOfALargeRecordDisplaysItsRetraction`, `editOfTheLaterValueDoesNotDisplayAnOlderObject`.

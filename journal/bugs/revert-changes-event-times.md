@@ -6,5 +6,5 @@
 - **Fix:** An increment of 0 carries the time of restored increments, and their assignment has no event time. A subtraction has its run's former time, and a cancelled total's time is ignored. The revert removes the job's discarded blanks, and restores each event time of a set. Values that tie with a restored one are written again in their order, and types with one time have the default order.
 - **Failed attempt:** Rewriting the tied values of other types cannot work for increments, which two concurrent reverts would double.
 - **Cost:** One delta for each event time of a set. A rewritten tie is a restored value, so a concurrent removal leaves it.
-- **Still open:** The history does not list discarded values, so a discarded blank that the job has removed is not restored.
-- **Tests:** `EventTimeTest.revertKeepsTheEventTimeOfAnAssignedCountersIncrement`, `revertKeepsTheOrderOfValuesWithOneEventTime`, `revertedJobDoesNotChangeWhichMessagesAreAccepted`.
+- **Second fix:** A history entry now lists the discarded blanks that its write has removed. The revert restores one with a resolution that discards it again.
+- **Tests:** `EventTimeTest.revertKeepsTheEventTimeOfAnAssignedCountersIncrement`, `revertKeepsTheOrderOfValuesWithOneEventTime`, `revertedJobDoesNotChangeWhichMessagesAreAccepted`, `revertRestoresTheTimeOfADiscardedBlank`.

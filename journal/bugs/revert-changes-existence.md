@@ -6,4 +6,4 @@
 - **Fix:** A presence of the job is ignored. The edit that removes a marked record's last field removes the entries of its reverts too.
 - **Limit:** If two sites each remove one of the last two fields, the record stays, empty and marked, until it is deleted.
 - **Cost:** None.
-- **Tests:** `RevertScenarioTest.restoresAConfirmedRecordThatAJobHasKeptAndDeleted`, `markedRecordEndsWithItsLastFieldAfterARevert`.
+- **Tests:** `RevertScenarioTest.restoresAConfirmedRecordThatAJobHasKeptAndDeleted`, `markedRecordEndsWithItsLastFieldAfterARevert`, and `MarkRevertTest`.

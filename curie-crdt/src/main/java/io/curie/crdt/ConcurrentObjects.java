@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,14 +14,17 @@ import java.util.Map;
  * @param objects each marker with the entries that it hides if it loses, the highest stamp first
  * @param shared sets, counters, and the leaves that were written individually; may have no entries
  * @param isRetracted whether a message has written a register after all objects, and a shared entry
- *     is no earlier. The map then displays only its shared entries.
+ *     is no earlier. The map then displays only its shared entries. See {@link Retractions}.
  */
 record ConcurrentObjects(List<Field> objects, Field shared, boolean isRetracted) {
   static ConcurrentObjects of(Field field) {
     List<Field> objects = new ArrayList<>();
     Map<Dot, Field> objectsByDot = new HashMap<>();
     var shared = new Field(new ArrayList<>(), field.pathLength());
-    for (Entry entry : field.entries()) {
+    long retractionMillis = Retractions.findTimeMillis(field, EntryKey.CHILD);
+    List<Entry> markers =
+        retractionMillis == 0 ? List.of() : Retractions.createMarkers(field, retractionMillis);
+    for (Entry entry : Iterables.concat(markers, field.entries())) {
       int kind = entry.getKindAt(field.pathLength());
       if (kind > EntryKey.CHILD) {
         break;
@@ -35,22 +39,8 @@ record ConcurrentObjects(List<Field> objects, Field shared, boolean isRetracted)
     }
     objects.sort((left, right) -> right.getStamp().compareTo(left.getStamp()));
     boolean isRetracted =
-        !objects.isEmpty()
-            && supersedes(field.entries(), field.pathLength(), objects.getFirst().getStamp())
-            && field.getDisplayedKind() == EntryKey.CHILD;
+        !objects.isEmpty() && objects.getFirst().getStamp().getTimeMillis() < retractionMillis;
     return new ConcurrentObjects(objects, shared, isRetracted);
-  }
-
-  /** Returns whether a field's sorted {@code entries} have a timed register after {@code stamp}. */
-  static boolean supersedes(List<Entry> entries, int pathLength, Stamp stamp) {
-    return entries.reversed().stream()
-        .takeWhile(entry -> entry.getKindAt(pathLength) == EntryKey.REGISTER)
-        .map(Entry::stamp)
-        .anyMatch(
-            later ->
-                later.hasEventTime()
-                    && later.ordersTypes()
-                    && later.getTimeMillis() > stamp.getTimeMillis());
   }
 
   /** Returns the displayed map. The field must have one. */

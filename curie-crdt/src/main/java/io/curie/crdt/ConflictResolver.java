@@ -108,7 +108,7 @@ final class ConflictResolver {
   /** The members of a map without a marker become part of any concurrent whole object. */
   private static void checkNamesNoFormerMap(Field field, ValueIds ids) {
     if (ids.containsMap()
-        && field.getKind() == EntryKey.MARKER
+        && field.hasObjects()
         && !ConcurrentObjects.of(field).shared().entries().isEmpty()
         && !ConcurrentObjects.of(field).isRetracted()) {
       throw new CurieException(

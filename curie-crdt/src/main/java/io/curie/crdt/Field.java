@@ -38,6 +38,14 @@ record Field(List<Entry> entries, int pathLength) {
     return getKind() <= EntryKey.CHILD;
   }
 
+  /** Returns whether the field has a whole object, or lists {@link Retractions} as objects. */
+  boolean hasObjects() {
+    return getKind() == EntryKey.MARKER
+        || (getKind() == EntryKey.CHILD
+            && Retractions.findTimeMillis(entries, pathLength) != 0
+            && !ConcurrentObjects.of(this).objects().isEmpty());
+  }
+
   /** Returns whether this single value is that of an assignment of a counter. */
   boolean isAssignment() {
     return getKind() == EntryKey.COUNTER && Counters.isAssignment(entries.getFirst());
@@ -63,7 +71,8 @@ record Field(List<Entry> entries, int pathLength) {
     return switch (kind) {
       case EntryKey.REGISTER ->
           new Field(List.of(Collections.max(selectKind(kind), BY_STAMP)), pathLength);
-      case EntryKey.ELEMENT -> new Field(selectKind(kind), pathLength);
+      case EntryKey.ELEMENT ->
+          new Field(Retractions.replaceElements(this).selectKind(kind), pathLength);
       case EntryKey.COUNTER -> Counters.groupValues(selectKind(kind)).getFirst().getFirst();
       default -> ConcurrentObjects.of(this).getDisplayedValue();
     };
@@ -191,11 +200,12 @@ record Field(List<Entry> entries, int pathLength) {
         groupObjects(groups, maps, !rules.isLegacy());
       }
     }
-    addToGroup(groups, EntryKey.ELEMENT, selectKind(EntryKey.ELEMENT));
+    Field listed = Retractions.replaceElements(this);
+    addToGroup(groups, EntryKey.ELEMENT, listed.selectKind(EntryKey.ELEMENT));
     for (List<Field> group : Counters.groupValues(selectKind(EntryKey.COUNTER))) {
       groups.put(Counters.getValue(group.getFirst().entries), group);
     }
-    List<Entry> registers = selectKind(EntryKey.REGISTER);
+    List<Entry> registers = listed.selectKind(EntryKey.REGISTER);
     registers.sort(BY_STAMP.reversed());
     for (Entry register : registers) {
       int valueOffset = register.offset() + register.keyLength();

@@ -107,7 +107,7 @@ final class FieldChanges {
           .map(FieldChanges::toValue)
           .toList();
     }
-    if (field.getKind() == EntryKey.MARKER && !field.isSingleValued()) {
+    if (field.hasObjects() && !field.isSingleValued()) {
       var maps = ConcurrentObjects.of(field);
       int start = Iterables.indexOf(values, Field::isMap);
       values.set(start, maps.getDisplayedValue());
@@ -140,7 +140,7 @@ final class FieldChanges {
     };
   }
 
-  private static Value decodeValue(Entry entry) {
+  static Value decodeValue(Entry entry) {
     if (entry.valueLength() > 0) {
       return Value.decode(entry.readValue());
     }

@@ -157,6 +157,11 @@ final class FieldTerms {
       return terms;
     }
     byte[] prefix = EntryKey.appendKind(path, kind);
+    if (kind == EntryKey.ELEMENT && !hiddenObjects.listRetractedElements(path).isEmpty()) {
+      Field set =
+          new Field(hiddenObjects.listVisibleEntries(path), path.length).getDisplayedValue();
+      return collectTerms(List.of(set), path, range, limit);
+    }
     if (kind == EntryKey.ELEMENT) {
       // Elements are sorted by term, so only those in range are read.
       byte[] endKey = EntryKey.concatenate(prefix, range.toExclusive());

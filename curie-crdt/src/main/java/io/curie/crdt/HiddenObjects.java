@@ -38,6 +38,13 @@ final class HiddenObjects {
     return Field.removeHidden(reader.list(path), findDots(path));
   }
 
+  /** Like {@link Retractions#listElements}. It reads no set that has no register beside it. */
+  List<Entry> listRetractedElements(byte[] path) {
+    return reader.findFirst(EntryKey.appendKind(path, EntryKey.REGISTER)) == null
+        ? List.of()
+        : Retractions.listElements(new Field(listEntriesOfFirstMaps(path), path.length));
+  }
+
   /** Returns whether an ancestor of {@code path} displays a later value instead of its map. */
   boolean isInHiddenMap(byte[] path) {
     for (int length = EntryKey.skipName(path, 0);
@@ -123,24 +130,21 @@ final class HiddenObjects {
 
   private Set<Dot> addDots(Set<Dot> outerDots, byte[] markerKey) {
     List<Entry> markers = Field.removeHidden(reader.list(markerKey), outerDots);
-    if (markers.isEmpty()) {
-      return outerDots;
-    }
-    Entry latest = Collections.max(markers, Comparator.comparing(Entry::stamp));
-    byte[] path = latest.copyPrefix(latest.pathLength());
+    byte[] path = Arrays.copyOf(markerKey, markerKey.length - 1);
     List<Entry> registers = reader.list(EntryKey.appendKind(path, EntryKey.REGISTER));
-    boolean isRetracted =
-        ConcurrentObjects.supersedes(registers, path.length, latest.stamp())
-            && ConcurrentObjects.of(
-                    new Field(Field.removeHidden(reader.list(path), outerDots), path.length))
-                .isRetracted();
-    if (markers.size() == 1 && !isRetracted) {
-      return outerDots;
-    }
     Set<Dot> dots = new HashSet<>();
-    markers.forEach(marker -> dots.add(marker.getDot()));
-    if (!isRetracted) {
-      dots.remove(latest.getDot());
+    if (Retractions.findTimeMillis(registers, path.length) != 0) {
+      var maps =
+          ConcurrentObjects.of(
+              new Field(Field.removeHidden(reader.list(path), outerDots), path.length));
+      maps.objects().stream()
+          .skip(maps.isRetracted() ? 0 : 1)
+          .forEach(object -> dots.add(object.getStamp().dot()));
+    } else if (markers.size() > 1) {
+      markers.forEach(marker -> dots.add(marker.getDot()));
+      dots.remove(Collections.max(markers, Comparator.comparing(Entry::stamp)).getDot());
+    } else {
+      return outerDots;
     }
     return Sets.union(dots, outerDots);
   }

@@ -538,6 +538,9 @@ final class MutationEvaluator {
         throw createTypeError(operation, kind, first.getKindAt(path.length));
       }
     } else if (protection == Protection.NONE && baseline.isFullyRead(path)) {
+      for (Entry element : hiddenObjects.listRetractedElements(path)) {
+        delta.clearNamed(element.copyPrefix(element.keyLength()), element::hasSameId);
+      }
       for (int otherKind = kind + 1; otherKind <= EntryKey.REGISTER; otherKind++) {
         delta.clear(EntryKey.appendKind(path, otherKind));
       }

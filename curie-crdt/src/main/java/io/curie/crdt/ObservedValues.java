@@ -393,7 +393,7 @@ final class ObservedValues {
       Entry first = field.entries().getFirst();
       addCounted(
           hashContent(hashBytes(first.bytes(), first.offset(), field.pathLength()), CONFLICT));
-      if (field.getKind() == EntryKey.MARKER) {
+      if (field.hasObjects()) {
         output.writeLong(hashObjects(field));
       } else if (field.getKind() == EntryKey.COUNTER) {
         for (Entry register : field.selectKind(EntryKey.REGISTER)) {

@@ -180,7 +180,7 @@ final class Renderer extends FieldVisitor {
   }
 
   private List<Field> listCandidates(FieldConflict conflict) {
-    if (conflict.field.getKind() != EntryKey.MARKER) {
+    if (!conflict.field.hasObjects()) {
       return conflict.values;
     }
     var maps = ConcurrentObjects.of(conflict.field);

@@ -48,6 +48,10 @@ final class ResolutionBuilder {
     named.stream()
         .filter(value -> !isRetracted || value.getKind() != EntryKey.CHILD)
         .forEach(value -> value.entries().forEach(this::discardIfObserved));
+    List<Entry> retracted = Retractions.listElements(field);
+    if (!retracted.isEmpty() && discarded.remove(Retractions.toRegister(retracted))) {
+      retracted.forEach(this::discardIfObserved);
+    }
     discardSharedEntries(kept);
     discardEqualMembers(unlistedDots);
     discardSuppressedMembers();

@@ -390,7 +390,10 @@ final class ValueAssigner {
     if (values.containsSet(path, elements)) {
       return;
     }
-    List<Entry> remaining = baseline.listEntries(prefix);
+    // A retracted element is no part of the displayed set, so an input that has it adds it.
+    List<Entry> remaining =
+        Slot.subtract(
+            baseline.listEntries(prefix), new HiddenObjects(reader).listRetractedElements(path));
     for (Entry removed : Entries.listDistinctKeys(Entries.subtractKeys(remaining, elements))) {
       delta.replace(removed.copyPrefix(removed.keyLength()));
     }

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Copies a record by repeating the writes that its entries come from. Unlike in {@link
@@ -33,7 +35,12 @@ public final class WriteReplay {
     record TypedPath(FieldPath path, int kind) {}
     Map<Stamp, List<Entry>> writes = new TreeMap<>();
     Map<TypedPath, List<Entry>> setsAndCounters = new LinkedHashMap<>();
-    for (Entry entry : Entries.removeOrphanFloors(record.openReader().listAll())) {
+    Set<Entry> listed = new TreeSet<>(Entries.removeOrphanFloors(record.openReader().listAll()));
+    if (record.hasConflicts()) {
+      convertRetractions(
+          new Field(record.openReader().list(new byte[] {EntryKey.CHILD}), 0), listed);
+    }
+    for (Entry entry : listed) {
       if (entry.pathLength() > 0) {
         switch (entry.getKind()) {
           case EntryKey.MARKER, EntryKey.REGISTER ->
@@ -71,6 +78,24 @@ public final class WriteReplay {
       replay.steps.addFirst(List.of());
     }
     return replay.steps;
+  }
+
+  /**
+   * Changes {@code entries} to have the {@link Retractions} below {@code map} as a read lists them.
+   */
+  private static void convertRetractions(Field map, Set<Entry> entries) {
+    for (Field field : map.listChildren()) {
+      List<Entry> elements = Retractions.listElements(field);
+      if (!elements.isEmpty()) {
+        elements.forEach(entries::remove);
+        entries.add(Retractions.toRegister(elements));
+      }
+      if (field.isMap()) {
+        var maps = ConcurrentObjects.of(field);
+        maps.objects().forEach(object -> entries.add(object.entries().getFirst()));
+        convertRetractions(maps.getDisplayedValue(), entries);
+      }
+    }
   }
 
   /** Adds an edit for each descendant of {@code map} that displays a type for its later time. */

@@ -40,6 +40,8 @@ final class RetractionTest {
   private static void deliverNestedMessages(Random random) {
     var site = new Replica(5);
     Set<String> tokens = new HashSet<>();
+    Map<String, Integer> daysByToken = new HashMap<>();
+    int retractionDay = 0;
     List<String> paths = List.of("lab", "lab", "lab.result", "lab.result.result", "lab.code");
     for (int index = random.nextInt(1, 5); index >= 0; index--) {
       String path = paths.get(random.nextInt(paths.size()));
@@ -54,7 +56,14 @@ final class RetractionTest {
             default -> builder().set(path, token);
           };
       var other = new Replica(index);
-      assertThat(send(other, random.nextInt(6), update)).isNull();
+      int day = random.nextInt(6);
+      assertThat(send(other, day, update)).isNull();
+      if (path.equals("lab") && (choice == 0 || choice > 3)) {
+        retractionDay = Math.max(retractionDay, day);
+      }
+      if (choice != 3 || path.equals("lab")) {
+        daysByToken.put(token, day);
+      }
       site.join(other);
       if (choice > 0) {
         tokens.add(token);
@@ -62,6 +71,10 @@ final class RetractionTest {
     }
 
     assertThat(LiveValuesModel.listTokens(site)).isEqualTo(tokens);
+    for (String token : LiveValuesModel.listTokens(site.readFields())) {
+      assertThat(daysByToken.getOrDefault(token, retractionDay))
+          .isGreaterThanOrEqualTo(retractionDay);
+    }
     assertReadsAgree(site, LAB);
     assertReadsAgree(site, RESULT);
     for (Replica copy : List.of(copyByImport(site), copyByReplay(site))) {
@@ -119,15 +132,44 @@ final class RetractionTest {
   }
 
   @Test
-  @ExpectedToFail("The members that were written one by one are displayed with the latest of them")
   void concurrentLaterMemberDisplaysNoRetractedDottedName() {
     assertDisplaysOnlyTheLaterEdit(Source.OBJECT);
   }
 
   @Test
-  @ExpectedToFail("A set is displayed as a whole, with the time of its latest element")
   void concurrentLaterAddDisplaysNoRetractedElement() {
     assertDisplaysOnlyTheLaterEdit(Source.SET);
+  }
+
+  @Test
+  @ExpectedToFail("A run of increments has one total, with the time of its latest increment")
+  void concurrentLaterIncrementDisplaysNoRetractedIncrement() {
+    assertDisplaysOnlyTheLaterEdit(Source.COUNTER);
+  }
+
+  @Test
+  @ExpectedToFail("A set belongs to every object of its map's conflict")
+  void concurrentLaterMemberDisplaysNoRetractedNestedSet() {
+    send(siteA, 3, builder().add("lab.result", "positive"));
+    send(siteB, 7, builder().set("lab", null));
+    send(siteA, 9, builder().set("lab.comment", "repeated"));
+    Replica.converge(siteA, siteB);
+
+    assertThat(siteA.read().fields().get(RESULT)).isNull();
+  }
+
+  @Test
+  void editsOfASetDisplayOnlyTheRetractedElementsThatTheyName() {
+    send(siteA, 3, builder().add("lab", "a", "b"));
+    assertDisplaysOnlyTheLaterEdit(Source.SET);
+    siteA.clockMillis = getTime(10).toEpochMilli();
+
+    siteA.save(builder().form(Map.of("lab", List.of("a", "v9"))), siteA.getContext());
+    assertThat(send(siteB, 10, builder().add("lab", "a"), Mutation.Protection.NONE)).isNull();
+
+    for (Replica site : List.of(siteA, siteB)) {
+      assertThat(site.read().fields().get(LAB)).isEqualTo(Value.from(List.of("a", "v9")));
+    }
   }
 
   private void assertDisplaysOnlyTheLaterEdit(Source source) {
