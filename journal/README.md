@@ -44,6 +44,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | | [one-pass-verify](one-pass-verify.md) | Verifying in one scan, with progress and cancellation |
 | | [stage-table](stage-table.md) | The stages' cost in 0.2.0 and 0.3.0, and the causes of the missed speed targets |
+| | [time-table](time-table.md) | Where the main job's time goes, and what the fixes of 0.3.1 cost |
 | | [lagging-members](lagging-members.md) | A node that was down replays a spool instead of receiving snapshots |
 | | [overloaded-large-site](overloaded-large-site.md) | Why overloaded large sites stayed overloaded |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |

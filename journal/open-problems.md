@@ -63,6 +63,7 @@ None of these has been reproduced with a control, and none has a test.
 
 Each counts as a bug until its cause is known.
 
+- One of six [heals of the main job](time-table.md#what-the-fixes-cost) with 0.3.1 had 5,750 failed requests, at 41,000 operations/s on saturated cores.
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
 - In a passing run of `RequestBurstTest` on saturated cores, two nodes handed the coordinator's role back and forth every 20 ms, for about 100 terms. Each may have held the other's weight for the higher one.
 - One failover took 6.7 s on cold, overloaded cores.
