@@ -3,6 +3,7 @@ package io.curie.multiraft;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.raft.Entry;
+import io.curie.raft.LogPrefix;
 import io.curie.raft.LogUpdate;
 import io.curie.raft.RaftMessage.LogOffer;
 import io.curie.raft.RaftMessageCodec;
@@ -69,6 +70,18 @@ record DetachedUpdates(Store store, int groupId) {
       for (LogOffer row; (row = readRow(cursor)) != null; ) {
         visitor.accept(row.entries().getFirst(), Math.max(0, row.previousIndex() - index));
         index = row.previousIndex() + 1;
+      }
+    }
+  }
+
+  /** Adds the entries that are more up to date than {@code end} to {@code runs}. */
+  void addRuns(LogPrefix end, LogRuns runs) {
+    try (StoreCursor cursor = openCursor(end.index() + 1, end.term())) {
+      for (LogOffer row; (row = readRow(cursor)) != null; ) {
+        long index = row.previousIndex();
+        runs.addRun(
+            new LogRun(groupId, index, index + 1, row.entries().getFirst().term()),
+            row.previousTerm());
       }
     }
   }

@@ -57,7 +57,7 @@ final class GapReplay {
 
   /** Returns false, and replays only entries, if the effect of some lost records is unknown. */
   boolean replayRecords() {
-    if (LogGaps.findGaps(log) == null) {
+    if (!LogGaps.areGapsSummarized(log)) {
       log.readRecordsAfterGaps(_ -> {}, reader -> replayEntries(ShardRecordCodec.decode(reader)));
       return false;
     }

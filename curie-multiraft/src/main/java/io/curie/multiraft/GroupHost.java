@@ -2,7 +2,6 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import io.curie.multiraft.GroupMessage.Batch;
 import io.curie.multiraft.GroupMessage.Envelope;
 import io.curie.multiraft.GroupMessage.SnapshotChunk;
@@ -211,25 +210,35 @@ public final class GroupHost {
   public Map<Integer, Membership> listCompleteReplicas() {
     Map<Integer, Membership> memberships = new TreeMap<>();
     for (GroupReplica<?> replica : replicas) {
-      Membership membership = replica.getLatestMembership();
-      // A wiped founder has no entries, but counts as intact until a peer remembers it.
-      if (isReplicating()
-          && replica.hasState()
-          && replica.getLastIndex() > 0
-          && !replica.raft.hasLostState()
-          && !replica.raft.hasDetachedLog()
-          && membership.voters().stream().noneMatch(this::hasDivergedFrom)) {
-        memberships.put(replica.getId(), membership);
+      if (hasValidLog(replica) && !replica.raft.hasDetachedLog()) {
+        memberships.put(replica.getId(), replica.getLatestMembership());
       }
     }
     return memberships;
   }
 
-  /** Returns where the log of each of the {@link #listCompleteReplicas} ends. */
-  public Map<Integer, LogPrefix> listLogEnds() {
-    return Maps.toMap(
-        listCompleteReplicas().keySet(),
-        groupId -> requireNonNull(replicasById.get(groupId)).raft.getVotingEnd());
+  /** Returns the entries that this shard can give to a peer that has lost them. */
+  public List<LogRun> listLogRuns() {
+    var runs = new LogRuns();
+    for (GroupReplica<?> replica : replicas) {
+      if (hasValidLog(replica)) {
+        LogPrefix end = replica.raft.getLog().getPrefix(replica.getLastIndex());
+        runs.addPrefix(replica.getId(), end);
+        if (replica.raft.hasDetachedLog()) {
+          log.getDetachedUpdates(replica.getId()).addRuns(end, runs);
+        }
+      }
+    }
+    return runs.listRuns();
+  }
+
+  private boolean hasValidLog(GroupReplica<?> replica) {
+    // A wiped founder has no entries, but counts as intact until a peer remembers it.
+    return isReplicating()
+        && replica.hasState()
+        && replica.getLastIndex() > 0
+        && !replica.raft.hasLostState()
+        && replica.getLatestMembership().voters().stream().noneMatch(this::hasDivergedFrom);
   }
 
   public void receive(Address source, GroupMessage message) {

@@ -32,8 +32,8 @@ import java.util.stream.Stream;
  * #checkpointPosition}, and the store may run ahead of the log.
  */
 final class ShardState {
-  private static final byte[] KEY = {'g'};
-  private static final StoredFormat<Saved> FORMAT =
+  static final byte[] KEY = {'g'};
+  static final StoredFormat<Saved> FORMAT =
       new StoredFormat<>(
           "checkpoint",
           4,

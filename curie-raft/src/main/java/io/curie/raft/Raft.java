@@ -325,7 +325,8 @@ public final class Raft {
       // voter is down, neither the sender nor any other voter can win.
       startPreVote();
     }
-    if (!isContested && hasDetachedLog()) {
+    // A replica without a state cannot lead, so the candidate needs its entries to get its vote.
+    if (!isContested && (hasDetachedLog() || !hasState())) {
       repair.offerEntries(sender, request);
     }
     local.send(

@@ -97,6 +97,19 @@ public final class ReplicaState {
     return detachedLog != null;
   }
 
+  public RaftLog getLog() {
+    return log;
+  }
+
+  public boolean hasState() {
+    return hasState;
+  }
+
+  /** Gives up the state machine of a replica that is not running. The votes and the log remain. */
+  public void discardState() {
+    hasState = false;
+  }
+
   public Membership getLatestMembership() {
     return log.getLatestMembership();
   }

@@ -3,6 +3,8 @@ package io.curie.server;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.curie.storage.FileSync;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.UnreadableBlocks;
@@ -26,6 +28,11 @@ final class ShardDirectory {
   static final String OWNER_FILE = "owner";
   private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final String CORRUPTION_MARKER = "corrupt";
+
+  /** Exists if the shard has halted while it ran on damaged files. */
+  private static final String REPEATED_HALT_MARKER = "halted-again";
+
+  private static final String NEXT_STORE = "store.next";
 
   /** Precedes the name of a store file in that of an empty file, which needs no read. */
   private static final String UNREADABLE_PREFIX = "unreadable-";
@@ -146,11 +153,20 @@ final class ShardDirectory {
       }
       Files.delete(marker);
     }
+    Files.deleteIfExists(path.resolve(REPEATED_HALT_MARKER));
+  }
+
+  boolean hasHaltedAgain() {
+    return Files.exists(path.resolve(REPEATED_HALT_MARKER));
   }
 
   /** Returns whether {@link #checkDamageMarkers} has left a marker. */
   boolean hasDamageMarker() throws IOException {
-    return !listFiles(path, "{" + CORRUPTION_MARKER + "," + UNREADABLE_PREFIX + "*}").isEmpty();
+    return !listDamageMarkers().isEmpty();
+  }
+
+  private List<Path> listDamageMarkers() throws IOException {
+    return listFiles(path, "{" + CORRUPTION_MARKER + "," + UNREADABLE_PREFIX + "*}");
   }
 
   /**
@@ -188,6 +204,10 @@ final class ShardDirectory {
 
   /** Tells the next start about the {@code error} that halts this run, if it concerns the files. */
   void recordFailure(Throwable error) throws IOException {
+    if ((error instanceof StoreCorruptedException || error instanceof UnreadableFileException)
+        && hasDamageMarker()) {
+      Files.writeString(path.resolve(REPEATED_HALT_MARKER), "");
+    }
     if (error instanceof StoreCorruptedException) {
       Files.writeString(path.resolve(CORRUPTION_MARKER), "");
     } else if (error instanceof UnreadableFileException e && !e.getFileName().isEmpty()) {
@@ -198,6 +218,57 @@ final class ShardDirectory {
   /** Renames the store and the log together, and returns their new parent directory. */
   Path quarantine() throws IOException {
     return Files.move(path, createQuarantinePath(""), ATOMIC_MOVE);
+  }
+
+  /** Returns a new directory, with this shard's owner file, for {@link #replaceStore}. */
+  Path createNextStorePath() throws IOException {
+    finishStoreReplacement();
+    Path next = path.resolve(NEXT_STORE);
+    new IdentityFile(next.resolve(OWNER_FILE), readOwner(getStorePath()).lines()).write();
+    return next;
+  }
+
+  /**
+   * Quarantines the store with a copy of the log, and returns their new parent directory. The store
+   * in {@link #createNextStorePath} continues the log, whose files keep their identity.
+   */
+  Path replaceStore() throws IOException {
+    Path quarantine = createQuarantinePath("");
+    try {
+      Path logCopy = Files.createDirectories(quarantine.resolve("log"));
+      for (Path file : listFiles(getLogPath(), "{*.wal,end0,end1," + OWNER_FILE + "}")) {
+        FileSync.syncPath(Files.copy(file, logCopy.resolve(file.getFileName())));
+      }
+      FileSync.syncPath(logCopy);
+      FileSync.syncPath(PrivateFiles.getDirectory(quarantine));
+      Files.move(getStorePath(), quarantine.resolve("store"), ATOMIC_MOVE);
+    } catch (IOException e) {
+      deleteTree(quarantine);
+      finishStoreReplacement();
+      throw e;
+    }
+    FileSync.syncPath(quarantine);
+    finishStoreReplacement();
+    return quarantine;
+  }
+
+  /** Completes a {@link #replaceStore} that has moved the old store, and undoes any other. */
+  void finishStoreReplacement() throws IOException {
+    Path next = path.resolve(NEXT_STORE);
+    if (Files.exists(next) && Files.notExists(getStorePath())) {
+      for (Path marker : listDamageMarkers()) {
+        Files.delete(marker);
+      }
+      Files.move(next, getStorePath(), ATOMIC_MOVE);
+      FileSync.syncPath(path);
+    }
+    deleteTree(next);
+  }
+
+  private static void deleteTree(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /**

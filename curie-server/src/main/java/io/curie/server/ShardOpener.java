@@ -1,12 +1,14 @@
 package io.curie.server;
 
-import com.google.common.collect.ImmutableMultimap;
-import com.google.common.collect.Multimap;
 import io.curie.multiraft.LogGaps;
-import io.curie.raft.LogPrefix;
+import io.curie.multiraft.LogRun;
+import io.curie.multiraft.StoredCheckpoint;
+import io.curie.shard.RefillCheck.PeerState;
 import io.curie.storage.RocksStorage;
+import io.curie.storage.Store;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreException;
+import io.curie.storage.StoreTable;
 import io.curie.storage.UnreadableBlocks;
 import io.curie.storage.UnreadableFileException;
 import io.curie.storage.wal.PreviewDisk;
@@ -39,7 +41,12 @@ final class ShardOpener {
   private final RocksStorage rocks;
   private final Executor executor;
   private List<UnreadableBlocks> previousFailures = List.of();
+  private List<LogRun> readableRuns = List.of();
   private int failedAttemptCount;
+
+  private interface FileTask<T> {
+    T run() throws IOException;
+  }
 
   ShardOpener(ShardDirectory directory, int shard, RocksStorage rocks, Executor executor) {
     this.directory = directory;
@@ -48,28 +55,26 @@ final class ShardOpener {
     this.executor = executor;
   }
 
-  /** Like {@link #tryOpen(Duration, boolean, Multimap)}, if no peer has reported a log's end. */
+  /** Like {@link #tryOpen(Duration, PeerState)}, if no peer has reported any entries. */
   @Nullable ShardStorage tryOpen(Duration elapsed, boolean canRefill) throws IOException {
-    return tryOpen(elapsed, canRefill, ImmutableMultimap.of());
+    return tryOpen(elapsed, new PeerState(canRefill, List.of(), List.of()));
   }
 
   /**
    * Returns the shard's own files, or empty ones, or null if the caller must try again.
    *
    * @param elapsed the time since the first attempt
-   * @param canRefill what the peers reported before this call, so that the files are read once more
+   * @param peers what the peers reported before this call, so that the files are read once more
    *     after an outage that the peers shared
-   * @param peerLogEnds see {@link LogGaps#areCoveredBy}
    */
-  @Nullable ShardStorage tryOpen(
-      Duration elapsed, boolean canRefill, Multimap<Integer, LogPrefix> peerLogEnds)
-      throws IOException {
+  @Nullable ShardStorage tryOpen(Duration elapsed, PeerState peers) throws IOException {
     boolean hasTimedOut = elapsed.compareTo(RETRY_TIMEOUT) >= 0;
+    readableRuns = List.of();
     try {
-      return openOwnFiles(hasTimedOut, canRefill, peerLogEnds);
+      return openOwnFiles(hasTimedOut, peers);
     } catch (StoreCorruptedException | UnreadableFileException e) {
       // The peers of a new site cannot answer before this shard has started.
-      boolean mayBeNeeded = !canRefill && directory.hasDataFiles();
+      boolean mayBeNeeded = !peers.canRefill() && directory.hasDataFiles();
       if (mayBeNeeded || (e instanceof UnreadableFileException && !hasTimedOut)) {
         if (failedAttemptCount++ % ATTEMPTS_PER_WARNING == 0) {
           LOG.warn(
@@ -89,15 +94,42 @@ final class ShardOpener {
     }
   }
 
-  private ShardStorage openOwnFiles(
-      boolean hasTimedOut, boolean canRefill, Multimap<Integer, LogPrefix> peerLogEnds)
-      throws IOException {
+  /** Returns what the last attempt could read of a log with lasting bad sectors. */
+  List<LogRun> getReadableRuns() {
+    return readableRuns;
+  }
+
+  private ShardStorage openOwnFiles(boolean hasTimedOut, PeerState peers) throws IOException {
+    runFileTask(
+        () -> {
+          directory.finishStoreReplacement();
+          checkLogFiles(
+              hasTimedOut, blocks -> peers.canRefill() || isRedundant(blocks, peers.logRuns()));
+          directory.checkFiles();
+          return directory;
+        });
+    boolean isNeeded = hasTimedOut && !peers.canRefill();
+    if (isNeeded && directory.hasHaltedAgain() && isDamageLasting()) {
+      replaceStoreIfCovered(peers.sourceRuns());
+    }
     try {
-      checkLogFiles(hasTimedOut, blocks -> canRefill || isRedundant(blocks, peerLogEnds));
-      directory.checkFiles();
-      // Otherwise the peers need this replica, and all but its bad blocks are usable.
-      checkDamageMarkers(/* mayRunDamaged= */ hasTimedOut && !canRefill);
+      return runFileTask(
+          () -> {
+            // A shard that the peers need runs on all but its bad blocks.
+            checkDamageMarkers(/* mayRunDamaged= */ isNeeded);
+            return ShardStorage.open(directory, rocks, executor);
+          });
+    } catch (StoreCorruptedException | UnreadableFileException e) {
+      if (!isNeeded || !replaceStoreIfCovered(peers.sourceRuns())) {
+        throw e;
+      }
       return ShardStorage.open(directory, rocks, executor);
+    }
+  }
+
+  private <T> T runFileTask(FileTask<T> task) throws IOException {
+    try {
+      return task.run();
     } catch (StoreCorruptedException | UnreadableFileException e) {
       throw e;
     } catch (IOException | StoreException e) {
@@ -105,6 +137,11 @@ final class ShardOpener {
       directory.checkOpenable();
       throw e;
     }
+  }
+
+  private boolean isDamageLasting() throws IOException {
+    checkDamageMarkers(/* mayRunDamaged= */ true);
+    return directory.hasDamageMarker();
   }
 
   private void checkDamageMarkers(boolean mayRunDamaged) throws IOException {
@@ -117,16 +154,55 @@ final class ShardOpener {
     }
   }
 
-  /** Returns whether {@code blocks} hold no committed entry that the running peers lack. */
-  private boolean isRedundant(UnreadableBlocks blocks, Multimap<Integer, LogPrefix> peerLogEnds) {
+  /**
+   * Replaces the store by one that has only its votes and logs, if {@code sourceRuns} hold all that
+   * it has applied. One sound peer then has a majority with this shard, and refills it.
+   */
+  private boolean replaceStoreIfCovered(List<LogRun> sourceRuns) {
+    if (sourceRuns.isEmpty()) {
+      return false;
+    }
+    try {
+      StoredCheckpoint checkpoint = readCheckpoint();
+      if (!checkpoint.isCoveredBy(sourceRuns)) {
+        return false;
+      }
+      try (Store store = rocks.openStore(directory.createNextStorePath(), executor)) {
+        store.putAndWait(StoreTable.METADATA, checkpoint.discardStates());
+      }
+      LOG.error(
+          "shard {} is corrupt; it keeps its votes for its refill, and its files are now in {}",
+          shard,
+          directory.replaceStore());
+      return true;
+    } catch (IOException | StoreException e) {
+      if (failedAttemptCount % ATTEMPTS_PER_WARNING == 0) {
+        LOG.warn("shard {} cannot replace its store: {}", shard, e.toString());
+      }
+      return false;
+    }
+  }
+
+  private StoredCheckpoint readCheckpoint() {
+    return new StoredCheckpoint(
+        rocks.readMetadata(directory.getStorePath(), StoredCheckpoint.KEY_PREFIXES));
+  }
+
+  /** Returns whether {@code blocks} hold no committed entry that {@code peerRuns} lack. */
+  private boolean isRedundant(UnreadableBlocks blocks, List<LogRun> peerRuns) {
     if (!blocks.file().toString().endsWith(".wal")) {
       // An end mark holds no entry, and the other one remains.
       return true;
     }
     try {
-      LogGaps gaps = LogGaps.previewGaps(new PreviewDisk(directory.getLogPath(), blocks));
-      return gaps != null && gaps.areCoveredBy(peerLogEnds);
-    } catch (UncheckedIOException _) {
+      LogGaps gaps =
+          LogGaps.previewGaps(new PreviewDisk(directory.getLogPath(), blocks), readCheckpoint());
+      if (gaps == null) {
+        return false;
+      }
+      readableRuns = gaps.listHeldRuns();
+      return gaps.areCoveredBy(peerRuns);
+    } catch (UncheckedIOException | StoreException _) {
       // Further blocks have failed since the scan.
       return false;
     }

@@ -1,12 +1,12 @@
 package io.curie.server;
 
-import com.google.common.collect.Multimap;
 import com.google.common.io.Closer;
-import io.curie.raft.LogPrefix;
+import io.curie.multiraft.LogRun;
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.RefillCheck;
+import io.curie.shard.RefillCheck.PeerState;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -47,7 +47,7 @@ final class ShardStarter implements AutoCloseable {
   /** Starts the shard of {@code network}, or else leaves it to {@link #awaitAllShards}. */
   void tryStartShard(ShardOpener opener, ShardNetwork network) throws IOException {
     int index = network.getAddress().shard();
-    ShardStorage storage = opener.tryOpen(Duration.ZERO, /* canRefill= */ false);
+    ShardStorage storage = opener.tryOpen(Duration.ZERO, PeerState.UNKNOWN);
     if (storage != null) {
       startShard(index, storage);
       return;
@@ -73,17 +73,9 @@ final class ShardStarter implements AutoCloseable {
     while (!waitingShards.isEmpty()) {
       // A failing read can outlast the reports, so each attempt gets its own.
       WaitingShard shard = waitingShards.removeFirst();
-      boolean canRefill = askPeers(shard);
-      Multimap<Integer, LogPrefix> peerLogEnds =
-          loops
-              .get(shard.index())
-              .submitGuarded(shard.check()::listLogEnds)
-              .syncUninterruptibly()
-              .getNow();
+      PeerState peers = askPeers(shard);
       ShardStorage storage =
-          shard
-              .opener()
-              .tryOpen(Duration.ofNanos(System.nanoTime() - startNanos), canRefill, peerLogEnds);
+          shard.opener().tryOpen(Duration.ofNanos(System.nanoTime() - startNanos), peers);
       if (storage == null) {
         waitingShards.add(shard);
       } else {
@@ -93,16 +85,22 @@ final class ShardStarter implements AutoCloseable {
     return awaitStartedShards();
   }
 
-  private boolean askPeers(WaitingShard shard) throws InterruptedIOException {
+  private PeerState askPeers(WaitingShard shard) throws InterruptedIOException {
     ShardLoop loop = loops.get(shard.index());
-    loop.getGuardedExecutor().execute(() -> shard.check().sendQueries(loop.getMonotonicNanos()));
+    List<LogRun> readableRuns = shard.opener().getReadableRuns();
+    loop.getGuardedExecutor()
+        .execute(
+            () -> {
+              shard.check().setReadableRuns(readableRuns);
+              shard.check().sendQueries(loop.getMonotonicNanos());
+            });
     try {
       Thread.sleep(ShardOpener.RETRY_INTERVAL);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for shard=" + shard.index());
     }
-    return loop.submitGuarded(() -> shard.check().canRefill(loop.getMonotonicNanos()))
+    return loop.submitGuarded(() -> shard.check().getPeerState(loop.getMonotonicNanos()))
         .syncUninterruptibly()
         .getNow();
   }

@@ -1,6 +1,7 @@
 package io.curie.server;
 
 import static io.curie.server.TestSupport.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disk errors that halt the JVM, or stop its writes. */
 @EnabledOnOs(OS.LINUX)
@@ -25,6 +29,7 @@ final class FatalErrorTest extends ChildNodeFixture {
   private static final int VALUE_BYTES = 2 << 20;
 
   private final Random random = new Random(1);
+  private final List<String> savedPaths = new ArrayList<>();
 
   @Test
   void haltsAfterAFailedSync() throws Exception {
@@ -107,13 +112,78 @@ final class FatalErrorTest extends ChildNodeFixture {
     waitUntil("the node serves again", () -> writeRecord() == 200);
   }
 
+  @Test
+  void nodeThatHaltsAgainIsRefilledByItsOnlyPeer() throws Exception {
+    stopWithRecordsAndOnePeer();
+    for (Path file : listRecordFiles()) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        channel.write(ByteBuffer.allocate(64), VALUE_BYTES / 2);
+      }
+    }
+
+    for (int haltCount = 0; haltCount < 2; haltCount++) {
+      startNode();
+      waitUntil("the node halts", () -> !updateRecords() && !process.isAlive());
+      assertThat(process.exitValue()).isEqualTo(FATAL_EXIT_STATUS);
+    }
+
+    checkRefillByOnePeer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".values", ".sst"})
+  void nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer(String suffix) throws Exception {
+    stopWithRecordsAndOnePeer();
+    for (Path file : listFiles(getDataDirectory().resolve("shard0/store"), suffix)) {
+      // A table file names its column family in its properties.
+      if (suffix.equals(".values")
+          || Files.readString(file, ISO_8859_1).matches("(?s).*name.{0,2}records.*")) {
+        Files.delete(file);
+      }
+    }
+
+    checkRefillByOnePeer();
+  }
+
+  private void stopWithRecordsAndOnePeer() throws Exception {
+    waitUntil(
+        "two checkpoints have records", () -> writeRecord() == 200 && listRecordFiles().size() > 1);
+    stopPeer();
+    waitUntil("the remaining peer has all writes", this::updateRecords);
+    killNode();
+  }
+
+  private void checkRefillByOnePeer() throws Exception {
+    startNode();
+    waitUntil("each record is updated", () -> !process.isAlive() || updateRecords());
+    assertThat(process.isAlive()).isTrue();
+    assertThat(Files.readString(getLogFile())).contains("corrupt-shard0-");
+    killNode();
+    startNode();
+    waitUntil("each record is updated after a restart", this::updateRecords);
+  }
+
+  /** Returns whether each saved record has been found and updated. */
+  private boolean updateRecords() throws InterruptedException {
+    for (String path : savedPaths) {
+      if (send("GET", path + "?fields=count", "") != 200
+          || send("PATCH", path, "{\"set\": {\"count\": " + random.nextInt() + "}}") != 200) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private int writeRecord() throws InterruptedException {
     byte[] value = new byte[VALUE_BYTES];
     random.nextBytes(value);
-    return send(
-        "PATCH",
-        TABLE_PATH + "/records/" + KEY_PREFIX + random.nextLong(),
-        "{\"set\": {\"scan\": \"" + Base64.getEncoder().encodeToString(value) + "\"}}");
+    String path = TABLE_PATH + "/records/" + KEY_PREFIX + random.nextLong();
+    String text = Base64.getEncoder().encodeToString(value);
+    int status = send("PATCH", path, "{\"set\": {\"scan\": \"" + text + "\"}}");
+    if (status == 200) {
+      savedPaths.add(path);
+    }
+    return status;
   }
 
   /** Returns the value files. Each checkpoint of this test writes one. */

@@ -1,12 +1,10 @@
 package io.curie.shard;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimap;
 import io.curie.control.api.SiteLayout;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
-import io.curie.raft.LogPrefix;
+import io.curie.multiraft.LogRun;
 import io.curie.raft.Membership;
 import io.curie.raft.Raft;
 import io.curie.runtime.Address;
@@ -14,8 +12,10 @@ import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.shard.RefillMessage.Query;
+import io.curie.shard.RefillMessage.ReadableEntries;
 import io.curie.shard.RefillMessage.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a shard with damaged files whether each of its groups has a majority without it. A shard
- * that has not started answers no query, so two such shards never count on each other.
+ * that has not started sends no report, so two such shards never count on each other for that.
  */
 public final class RefillCheck {
   private static final Duration REPORT_LIFETIME = Duration.ofSeconds(3);
@@ -38,6 +38,20 @@ public final class RefillCheck {
   private final Network network;
   private final Set<Integer> nodeIds = new TreeSet<>();
   private final Map<Integer, Report> reportsByNode = new TreeMap<>();
+
+  private final Map<Integer, ReadableEntries> entriesByWaitingNode = new TreeMap<>();
+  private List<LogRun> readableRuns = List.of();
+
+  /**
+   * What the peers have answered.
+   *
+   * @param canRefill whether each group has a majority without this shard
+   * @param logRuns the entries that any peer holds
+   * @param sourceRuns the logs of the running voters that can lead and send a snapshot
+   */
+  public record PeerState(boolean canRefill, List<LogRun> logRuns, List<LogRun> sourceRuns) {
+    public static final PeerState UNKNOWN = new PeerState(false, List.of(), List.of());
+  }
 
   public RefillCheck(Address address, List<Integer> founderIds, Network network) {
     this.address = address;
@@ -66,7 +80,8 @@ public final class RefillCheck {
         Maps.filterKeys(
             groups.listCompleteReplicas(),
             group -> !query.isRunning() || canCommitWithout(groups.getGroup(group), sender.node())),
-        groups.listLogEnds());
+        groups.listLogRuns(),
+        groups.isDamaged());
   }
 
   /**
@@ -110,26 +125,47 @@ public final class RefillCheck {
       Map<Integer, String> endpoints = findNewestReport().orElseThrow().peerEndpoints();
       endpoints.forEach((id, endpoint) -> network.setEndpoint(address.site(), id, endpoint));
       nodeIds.addAll(endpoints.keySet());
+    } else if (message instanceof ReadableEntries entries) {
+      entriesByWaitingNode.put(sender.node(), entries);
+    } else if (message instanceof Query query && !query.isRunning() && !readableRuns.isEmpty()) {
+      network.send(sender, new ReadableEntries(query.sendNanos(), readableRuns));
     }
+  }
+
+  /** Sets the entries that this waiting shard reports to other waiting ones. */
+  public void setReadableRuns(List<LogRun> runs) {
+    readableRuns = runs;
   }
 
   void recordReport(int nodeId, Report report) {
     reportsByNode.put(nodeId, report);
   }
 
-  /**
-   * Returns the ends of the peers' complete logs, by group id, as of the last {@link #canRefill}.
-   */
-  public Multimap<Integer, LogPrefix> listLogEnds() {
-    Multimap<Integer, LogPrefix> logEnds = ArrayListMultimap.create();
-    reportsByNode.values().forEach(report -> report.logEnds().forEach(logEnds::put));
-    return logEnds;
+  public PeerState getPeerState(long nowNanos) {
+    boolean canRefill = canRefill(nowNanos);
+    entriesByWaitingNode.values().removeIf(entries -> isExpired(entries.sendNanos(), nowNanos));
+    List<LogRun> logRuns = new ArrayList<>();
+    List<LogRun> sourceRuns = new ArrayList<>();
+    entriesByWaitingNode.values().forEach(entries -> logRuns.addAll(entries.logRuns()));
+    reportsByNode.forEach(
+        (node, report) -> {
+          logRuns.addAll(report.logRuns());
+          for (LogRun run : report.logRuns()) {
+            Membership membership = report.completeReplicas().get(run.groupId());
+            if (!report.isDamaged() && membership != null && membership.isVoter(node)) {
+              sourceRuns.add(run);
+            }
+          }
+        });
+    return new PeerState(canRefill, logRuns, sourceRuns);
+  }
+
+  private static boolean isExpired(long sendNanos, long nowNanos) {
+    return nowNanos - sendNanos > REPORT_LIFETIME.toNanos();
   }
 
   public boolean canRefill(long nowNanos) {
-    reportsByNode
-        .values()
-        .removeIf(report -> nowNanos - report.sendNanos() > REPORT_LIFETIME.toNanos());
+    reportsByNode.values().removeIf(report -> isExpired(report.sendNanos(), nowNanos));
     return findNewestReport()
         .filter(report -> report.requiredGroups().stream().allMatch(this::hasMajority))
         .isPresent();

@@ -1,9 +1,9 @@
 package io.curie.shard;
 
+import io.curie.multiraft.LogRun;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
-import io.curie.raft.LogPrefix;
 import io.curie.raft.Membership;
 import io.curie.runtime.Message;
 import java.util.List;
@@ -26,7 +26,8 @@ public sealed interface RefillMessage extends Message {
    * @param peerEndpoints those of the layout's nodes, by id
    * @param requiredGroups the groups that the layout places on the asking shard
    * @param completeReplicas the membership of each group whose data the sender holds
-   * @param logEnds where the sender's logs of those groups end
+   * @param logRuns the entries that the sender holds
+   * @param isDamaged whether the sender runs on a store with a bad block
    */
   @Tag(1)
   record Report(
@@ -35,6 +36,11 @@ public sealed interface RefillMessage extends Message {
       Map<Integer, String> peerEndpoints,
       List<Integer> requiredGroups,
       Map<Integer, Membership> completeReplicas,
-      Map<Integer, LogPrefix> logEnds)
+      List<LogRun> logRuns,
+      boolean isDamaged)
       implements RefillMessage {}
+
+  /** The answer of a shard that waits with bad sectors in its log, and can read {@code logRuns}. */
+  @Tag(2)
+  record ReadableEntries(@Fixed long sendNanos, List<LogRun> logRuns) implements RefillMessage {}
 }

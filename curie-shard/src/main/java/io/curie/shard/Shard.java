@@ -164,9 +164,9 @@ public final class Shard {
   public void receive(Address sender, Message received) {
     if (received instanceof RefillMessage.Query query) {
       answerRefillQuery(sender, query);
-    } else if (!(received instanceof RefillMessage.Report report)) {
+    } else if (!(received instanceof RefillMessage)) {
       relays.receive(sender, received);
-    } else if (sender.site() == address.site()) {
+    } else if (sender.site() == address.site() && received instanceof RefillMessage.Report report) {
       refillCheck.recordReport(sender.node(), report);
     }
   }

@@ -69,7 +69,13 @@ final class RefillCheckTest implements Network {
     check.receive(
         new Address(0, node, 0),
         new RefillMessage.Report(
-            0, layoutVersion, Map.of(3, "added:1"), requiredGroups, replicas, Map.of()));
+            0,
+            layoutVersion,
+            Map.of(3, "added:1"),
+            requiredGroups,
+            replicas,
+            List.of(),
+            /* isDamaged= */ false));
   }
 
   @Override

@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +18,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -27,6 +30,8 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Statistics;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -123,6 +128,36 @@ public final class RocksStorage implements AutoCloseable {
     Statistics statistics = register(new Statistics(EnumSet.allOf(HistogramType.class)));
     options.setStatistics(statistics);
     return new Store(RocksEngine.open(directory, options, pacer, statistics, families, executor));
+  }
+
+  /**
+   * Returns the {@link StoreTable#METADATA} rows with {@code keyPrefixes} of a store that is not
+   * open. It changes no file, and needs no file of another table.
+   */
+  public List<Map.Entry<byte[], byte[]>> readMetadata(Path directory, List<byte[]> keyPrefixes) {
+    byte[] name = RocksEngine.getFamilyName(StoreTable.METADATA);
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>(families.subList(0, 1));
+    families.stream()
+        .filter(family -> Arrays.equals(family.getName(), name))
+        .forEach(descriptors::add);
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+    try (var options = new DBOptions(databaseOptions).setCreateIfMissing(false);
+        var database = RocksDB.openReadOnly(options, directory.toString(), descriptors, handles);
+        RocksIterator cursor = database.newIterator(handles.getLast())) {
+      for (byte[] prefix : keyPrefixes) {
+        byte[] end = StoreKeys.getPrefixEnd(prefix);
+        for (cursor.seek(prefix);
+            cursor.isValid() && StoreKeys.isBelow(cursor.key(), end);
+            cursor.next()) {
+          rows.add(Map.entry(cursor.key(), cursor.value()));
+        }
+        cursor.status();
+      }
+      return rows;
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("read the metadata in directory=" + directory, e);
+    }
   }
 
   @Override
