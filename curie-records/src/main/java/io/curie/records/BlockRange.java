@@ -3,7 +3,7 @@ package io.curie.records;
 import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
-import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.InconsistentIndexException;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.Arrays;
@@ -156,7 +156,7 @@ abstract sealed class BlockRange {
   final byte[] readBlock(int blockIndex, StepBudget budget) {
     byte[] block = findBlock(blockIndex, budget);
     if (block == null) {
-      throw new StoreCorruptedException("a block of a term history is missing", null);
+      throw new InconsistentIndexException("a block of a term history is missing");
     }
     return block;
   }

@@ -1,7 +1,7 @@
 package io.curie.records;
 
 import io.curie.crdt.TermRange;
-import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.InconsistentIndexException;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
@@ -168,7 +168,7 @@ final class HistoryReader {
       byte[] block = null;
       while (block == null) {
         if (--number < 0) {
-          throw new StoreCorruptedException("the first block of a term history is missing", null);
+          throw new InconsistentIndexException("the first block of a term history is missing");
         }
         budget.chargeRow(0);
         block = snapshot.get(StoreTable.STREAMS, keys.encodeBlockKey(extent, number));

@@ -2,7 +2,7 @@ package io.curie.records;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.InconsistentIndexException;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -74,7 +74,7 @@ final class Leaf {
     var leaf = new Leaf(blockPosition, block.length, 0, new int[0]);
     for (var posting = new BlockReader(block); posting.isValid(); posting.advance()) {
       if ((posting.getFlags() & Posting.REMOVAL) != 0) {
-        throw new StoreCorruptedException("an index lacks the posting of a stored record", null);
+        throw new InconsistentIndexException("an index lacks the posting of a stored record");
       }
       leaf.addToSummary(posting.getPartition(), posting.getFlags());
     }

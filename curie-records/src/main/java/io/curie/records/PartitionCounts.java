@@ -1,6 +1,6 @@
 package io.curie.records;
 
-import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.InconsistentIndexException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -33,7 +33,7 @@ final class PartitionCounts {
       if ((flags & Posting.TAGS) == 0) {
         return add(result, partition, Posting.PENDING_ADDITION, change); // It has been published.
       }
-      throw new StoreCorruptedException("an index counts fewer postings than were removed", null);
+      throw new InconsistentIndexException("an index counts fewer postings than were removed");
     }
     result[index] += change;
     return result;

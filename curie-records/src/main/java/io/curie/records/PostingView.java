@@ -1,7 +1,7 @@
 package io.curie.records;
 
 import io.curie.crdt.IndexTerms;
-import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.InconsistentIndexException;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreSnapshot;
@@ -95,7 +95,7 @@ record PostingView(
 
   static byte[] requireBlock(byte @Nullable [] row) {
     if (row == null) {
-      throw new StoreCorruptedException("a block of an index is missing", null);
+      throw new InconsistentIndexException("a block of an index is missing");
     }
     return row;
   }

@@ -289,7 +289,9 @@ public final class Server implements AutoCloseable {
       ShardDirectory files = directory.getShard(shard);
       Executor executor = loops.get(shard).getGuardedExecutor();
       if (isSalvage) {
-        starter.startShard(shard, ShardStorage.open(files, rocks, executor));
+        ShardStorage storage = ShardStorage.open(files, rocks, executor);
+        storage.store().skipDamagedValueFiles();
+        starter.startShard(shard, storage);
       } else {
         starter.tryStartShard(
             new ShardOpener(files, shard, rocks, executor), transport.getNetwork(shard));

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.curie.storage.FileSync;
+import io.curie.storage.InconsistentIndexException;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.UnreadableBlocks;
 import io.curie.storage.UnreadableFileException;
@@ -31,6 +32,9 @@ final class ShardDirectory {
 
   /** Exists if the shard has halted while it ran on damaged files. */
   private static final String REPEATED_HALT_MARKER = "halted-again";
+
+  /** Accompanies the {@link #CORRUPTION_MARKER} of an {@link InconsistentIndexException}. */
+  private static final String INDEX_MARKER = "inconsistent-index";
 
   private static final String NEXT_STORE = "store.next";
 
@@ -156,6 +160,10 @@ final class ShardDirectory {
     Files.deleteIfExists(path.resolve(REPEATED_HALT_MARKER));
   }
 
+  boolean hasInconsistentIndex() {
+    return Files.exists(path.resolve(INDEX_MARKER));
+  }
+
   boolean hasHaltedAgain() {
     return Files.exists(path.resolve(REPEATED_HALT_MARKER));
   }
@@ -208,6 +216,9 @@ final class ShardDirectory {
         && hasDamageMarker()) {
       Files.writeString(path.resolve(REPEATED_HALT_MARKER), "");
     }
+    if (error instanceof InconsistentIndexException) {
+      Files.writeString(path.resolve(INDEX_MARKER), "");
+    }
     if (error instanceof StoreCorruptedException) {
       Files.writeString(path.resolve(CORRUPTION_MARKER), "");
     } else if (error instanceof UnreadableFileException e && !e.getFileName().isEmpty()) {
@@ -259,6 +270,8 @@ final class ShardDirectory {
       for (Path marker : listDamageMarkers()) {
         Files.delete(marker);
       }
+      Files.deleteIfExists(path.resolve(INDEX_MARKER));
+      Files.deleteIfExists(path.resolve(REPEATED_HALT_MARKER));
       Files.move(next, getStorePath(), ATOMIC_MOVE);
       FileSync.syncPath(path);
     }

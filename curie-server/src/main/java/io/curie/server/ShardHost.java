@@ -93,7 +93,7 @@ final class ShardHost implements Backend {
     if (isDamaged) {
       LOG.error(
           "{} runs on damaged files, because its peers cannot refill it yet", network.getAddress());
-      shard.markDamaged();
+      shard.markDamaged(storage.hasInconsistentIndex());
     }
     if (isSalvage) {
       shard.restrictToSalvage();

@@ -22,6 +22,7 @@ record ShardStorage(
     String fileIdentity,
     LongPredicate isCopiedAfter,
     boolean isDamaged,
+    boolean hasInconsistentIndex,
     RestoreMarker marker,
     ScheduledExecutorService markerTimer)
     implements Closeable {
@@ -39,7 +40,7 @@ record ShardStorage(
     boolean isDamaged = directory.hasDamageMarker();
     Store store = rocks.openStore(directory.getStorePath(), executor);
     if (isDamaged) {
-      store.suspendCollection();
+      store.skipDamagedValueFiles();
     }
     try {
       var logDisk = new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor);
@@ -51,7 +52,14 @@ record ShardStorage(
           timer.scheduleWithFixedDelay(
               marker::replaceFile, MARKER_PERIOD_SECONDS, MARKER_PERIOD_SECONDS, TimeUnit.SECONDS);
       return new ShardStorage(
-          store, logDisk, fileIdentity, isCopiedAfter, isDamaged, marker, timer);
+          store,
+          logDisk,
+          fileIdentity,
+          isCopiedAfter,
+          isDamaged,
+          directory.hasInconsistentIndex(),
+          marker,
+          timer);
     } catch (IOException e) {
       store.close();
       throw e;

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.storage.RocksStorage;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -143,6 +146,43 @@ final class FatalErrorTest extends ChildNodeFixture {
     }
 
     checkRefillByOnePeer();
+  }
+
+  @Test
+  void damagedNodeRebuildsAnInconsistentIndex() throws Exception {
+    String indexPath = TABLE_PATH + "/indexes/by_status";
+    String query = "{\"where\": {\"status\": \"open\"}}";
+    waitUntil(
+        "the index exists", () -> send("PUT", indexPath, "{\"fields\": [\"status\"]}") == 200);
+    for (int index = 0; index < 4; index++) {
+      String path = TABLE_PATH + "/records/case-" + index;
+      waitUntil(
+          "it is saved", () -> send("PATCH", path, "{\"set\": {\"status\": \"open\"}}") == 200);
+    }
+    // A purge writes all postings to blocks.
+    waitUntil("it is erased", () -> send("POST", TABLE_PATH + "/records/case-0/erase", "") == 200);
+    waitUntil("it is purged", () -> Files.readString(getLogFile()).contains("Purged"));
+    killNode();
+    stopPeer();
+    try (var rocks = new RocksStorage(8 << 20);
+        Store store = rocks.openStore(getDataDirectory().resolve("shard0/store"), _ -> {})) {
+      store.deleteRange(StoreTable.POSTING_BLOCKS, new byte[0], null);
+      store.checkpointAndWait();
+    }
+    startNode();
+    waitUntil(
+        "the node halts",
+        () -> send("POST", indexPath + "/query", query) == NO_RESPONSE && !process.isAlive());
+    assertThat(Files.readString(getLogFile())).contains("a block of an index is missing");
+
+    startNode();
+
+    for (int count = 0; count < 50; count++) {
+      waitUntil(
+          "a query succeeds",
+          () -> !process.isAlive() || send("POST", indexPath + "/query", query) == 200);
+    }
+    assertThat(process.isAlive()).isTrue();
   }
 
   private void stopWithRecordsAndOnePeer() throws Exception {

@@ -176,10 +176,16 @@ public final class Shard {
     return groups.confirmDisk();
   }
 
-  /** See {@link GroupHost#markDamaged}. It must precede {@link #start}. */
-  public void markDamaged() {
+  /**
+   * See {@link GroupHost#markDamaged}. It must precede {@link #start}.
+   *
+   * @param hasInconsistentIndex whether no index may answer before it is built again
+   */
+  public void markDamaged(boolean hasInconsistentIndex) {
     groups.markDamaged();
-    if (isAwaitingRefill()) {
+    if (hasInconsistentIndex) {
+      records.getIndexes().getDefinitions().forEach(router::rebuildIndex);
+    } else if (isAwaitingRefill()) {
       router.suspendIndexBuilds();
     }
   }

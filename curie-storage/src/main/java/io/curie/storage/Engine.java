@@ -84,8 +84,8 @@ interface Engine extends StoreReader, AutoCloseable {
   /** After the earlier compactions, starts to drop the engine's notes of their deleted files. */
   void rewriteMetadata(Runnable onRewritten);
 
-  /** See {@link Store#suspendCollection}. */
-  default void suspendCollection() {}
+  /** See {@link Store#skipDamagedValueFiles}. */
+  default void skipDamagedValueFiles() {}
 
   /** Returns whether the write in progress is waiting for disk space. */
   boolean isOutOfSpace();

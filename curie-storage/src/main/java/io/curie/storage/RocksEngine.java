@@ -109,7 +109,6 @@ final class RocksEngine implements Engine {
   private volatile long retiredVersion;
 
   private volatile boolean isOutOfSpace;
-  private volatile boolean isCollectionSuspended;
   private volatile boolean isClosed;
 
   private RocksEngine(
@@ -364,8 +363,8 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public void suspendCollection() {
-    isCollectionSuspended = true;
+  public void skipDamagedValueFiles() {
+    collector.skipDamagedFiles();
   }
 
   @Override
@@ -511,9 +510,9 @@ final class RocksEngine implements Engine {
   }
 
   private void runCollector() throws RocksDBException, IOException, InterruptedException {
-    // The owner may suspend the collection right after it has opened the store.
+    // The owner may call skipDamagedValueFiles right after it has opened the store.
     Thread.sleep(COLLECTION_INTERVAL);
-    while (!isClosed && !isCollectionSuspended) {
+    while (!isClosed) {
       boolean hasSpace = tryWrite(collector::collectIfDue);
       Thread.sleep(hasSpace ? COLLECTION_INTERVAL : OUT_OF_SPACE_COLLECTION_PAUSE);
     }

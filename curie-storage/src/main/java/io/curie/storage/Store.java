@@ -447,9 +447,11 @@ public final class Store implements StoreReader, AutoCloseable {
         () -> engine.awaitValueFileDeletion(engine.getRetirementVersion(), onReclaimed));
   }
 
-  /** Ends the garbage collection of value files, which reads values that no request needs. */
-  public void suspendCollection() {
-    engine.suspendCollection();
+  /**
+   * Makes the garbage collection omit each value file that it fails to read, instead of failing.
+   */
+  public void skipDamagedValueFiles() {
+    engine.skipDamagedValueFiles();
   }
 
   /** Discards the buffered writes and invalidates all cursors and snapshots. */

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -16,6 +18,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -66,7 +69,10 @@ final class ValueCollector {
 
   private final AtomicLong replacedBytes = new AtomicLong();
   private final SplittableRandom random = new SplittableRandom(0);
+  private final Set<Long> damagedFileNumbers = new HashSet<>();
   private long nextSamplingNanos = System.nanoTime();
+  private long lastReadFileNumber;
+  private volatile boolean isSkippingDamage;
 
   ValueCollector(
       RocksDB database,
@@ -94,10 +100,36 @@ final class ValueCollector {
     replacedBytes.addAndGet(byteCount);
   }
 
+  void skipDamagedFiles() {
+    isSkippingDamage = true;
+  }
+
   synchronized void collectIfDue() throws RocksDBException, IOException, InterruptedException {
+    try {
+      collectDueFiles();
+    } catch (StoreCorruptedException | UnreadableFileException e) {
+      if (!isSkippingDamage) {
+        throw e;
+      }
+      // The next call continues without the file, or without the rows that point into it.
+      damagedFileNumbers.add(lastReadFileNumber);
+    }
+  }
+
+  private Stream<ValueFile> streamUndamagedFiles() {
+    return files.listCollectable().stream()
+        .filter(file -> !damagedFileNumbers.contains(file.number()));
+  }
+
+  private List<IndexEntry> readIndex(ValueFile file) {
+    lastReadFileNumber = file.number();
+    return file.readIndex();
+  }
+
+  private void collectDueFiles() throws RocksDBException, IOException, InterruptedException {
     files.deleteUnusedFiles();
     List<ValueFile> smallFiles =
-        files.listCollectable().stream()
+        streamUndamagedFiles()
             .filter(file -> file.sizeBytes() < SMALL_FILE_BYTES)
             .sorted(Comparator.comparingLong(ValueFile::sizeBytes))
             .toList();
@@ -109,8 +141,7 @@ final class ValueCollector {
     boolean isOverdue = System.nanoTime() - nextSamplingNanos >= 0;
     if (byteCount > (isOverdue ? 0 : files.getTotalBytes() / SAMPLING_DIVISOR)) {
       long startNanos = System.nanoTime();
-      List<ValueFile> selected =
-          files.listCollectable().stream().filter(this::hasExcessGarbage).toList();
+      List<ValueFile> selected = streamUndamagedFiles().filter(this::hasExcessGarbage).toList();
       long samplingNanos = System.nanoTime() - startNanos;
       collectFiles(selected, _ -> true);
       replacedBytes.addAndGet(-byteCount);
@@ -177,7 +208,7 @@ final class ValueCollector {
 
   /** Samples equally spaced bytes, so that an entry counts by its size. */
   private boolean hasExcessGarbage(ValueFile file) {
-    List<IndexEntry> entries = file.readIndex();
+    List<IndexEntry> entries = readIndex(file);
     ValuePointer last = entries.getLast().pointer();
     double spacing = (double) (last.offset() + last.length()) / SAMPLES_PER_FILE;
     double phase = random.nextDouble();
@@ -204,7 +235,7 @@ final class ValueCollector {
     List<ValueFile> outputs;
     try (var writer = new ValueFileWriter(files, pacer::getCollectionBytesPerSecond)) {
       for (ValueFile file : group) {
-        for (IndexEntry entry : file.readIndex()) {
+        for (IndexEntry entry : readIndex(file)) {
           if (findLiveRow(entry) != null) {
             moves.add(new Move(entry, writer.append(entry.key(), file.readEntry(entry.pointer()))));
           }

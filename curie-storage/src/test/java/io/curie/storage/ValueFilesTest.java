@@ -252,6 +252,26 @@ final class ValueFilesTest {
   }
 
   @Test
+  void collectionOfADamagedStoreOmitsOnlyTheDamagedFile() throws Exception {
+    putValue(0);
+    tasks.awaitCallback(store::checkpoint);
+    Path damagedFile = listFiles().getFirst();
+    byte[] value = putValue(1);
+    tasks.awaitCallback(store::checkpoint);
+    store.close();
+    Files.write(damagedFile, new byte[(int) Files.size(damagedFile)]);
+    openStore();
+    store.skipDamagedValueFiles();
+
+    store.delete(RECORDS, createKey(1));
+    tasks.awaitCallback(store::checkpoint);
+
+    runTasksUntil(() -> !isInFiles(value), Duration.ofSeconds(40));
+    assertThat(isInFiles(value)).isFalse();
+    assertThat(damagedFile).exists();
+  }
+
+  @Test
   void collectionThatRocksDbRefusesLeavesNoCopy() throws Exception {
     IntStream.range(0, 10).forEach(this::putValue);
     tasks.awaitCallback(store::checkpoint);
