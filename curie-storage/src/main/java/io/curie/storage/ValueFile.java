@@ -109,7 +109,8 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
     long trailerOffset = sizeBytes - TRAILER_BYTES;
     ByteBuffer trailer = ByteBuffer.wrap(readRange(trailerOffset, TRAILER_BYTES));
     int length = trailer.getInt();
-    checkIntact(length >= 0 && length <= trailerOffset, trailerOffset);
+    // A trailer of zeros has the right checksum for an empty index.
+    checkIntact(length > 0 && length <= trailerOffset, trailerOffset);
     byte[] index = readRange(trailerOffset - length, length);
     checkIntact(
         trailer.getInt() == computeChecksum(NO_KEY, index, 0, length), trailerOffset - length);
