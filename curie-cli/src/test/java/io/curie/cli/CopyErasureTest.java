@@ -7,12 +7,14 @@ import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure is complete only when no copy by {@code restore-table} has the values. */
 @Timeout(300)
@@ -99,7 +101,6 @@ final class CopyErasureTest {
   }
 
   @Test
-  @ExpectedToFail("only an erasure in a copy proves that the copy's files lack the values")
   void erasureCompletesBesideAnUnrelatedRecordUnderTheNameOfACopy() {
     reuseNameOfCopy();
     execute("update scratch patient --set invoice=unrelated").assertSuccess();
@@ -108,7 +109,6 @@ final class CopyErasureTest {
   }
 
   @Test
-  @ExpectedToFail("a copy does not record which keys it has skipped")
   void laterCopyLeavesAnErasureComplete() {
     execute("erase cases other --yes --wait 0").assertSuccess();
     Path backups = directory.resolve("backups");
@@ -119,6 +119,67 @@ final class CopyErasureTest {
 
     execute("erasure-status cases other --wait 120").assertSuccess();
     execute("erasure-status cases patient --wait 120").assertSuccess();
+  }
+
+  @Test
+  void erasurePurgesARecordThatIsDeletedInAnIndexedCopy() throws IOException {
+    writeLargeRecords();
+    copyTable("cases", "scratch");
+    changeIndexedName();
+    execute("erase cases patient --yes").assertFailure(1, COPIED_ERROR);
+
+    execute("delete scratch patient --overwrite").assertSuccess();
+
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+    execute("erasure-status cases patient").assertSuccess();
+
+    execute("update scratch patient --set name=" + MARKER).assertSuccess();
+    execute("delete scratch patient --overwrite").assertSuccess();
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+  }
+
+  @Test
+  void erasurePurgesADroppedCopyAndKeepsTheUnrelatedRecordOfItsSuccessor() throws IOException {
+    writeLargeRecords();
+    copyTable("cases", "scratch");
+    changeIndexedName();
+    execute("table drop scratch --delete-all-records").assertSuccess();
+    execute("table create scratch --history-days 30").assertSuccess();
+    execute("index create scratch by_name name").assertSuccess();
+    execute("update scratch patient --set name=unrelated").assertSuccess();
+
+    execute("erase cases patient --yes --wait 120").assertSuccess();
+
+    assertThat(ClusterFiles.findText(cluster, MARKER)).isEmpty();
+    assertThat(execute("get scratch patient").assertSuccess().output()).contains("unrelated");
+  }
+
+  @Test
+  void nameThatIsACopyAgainHoldsTheRecord() {
+    reuseNameOfCopy();
+    copyTable("cases", "scratch");
+
+    execute("erase cases patient --yes --wait 120").assertFailure(1, COPIED_ERROR);
+  }
+
+  /** The copy's record goes to a value file that has too little garbage to be collected. */
+  private void writeLargeRecords() {
+    var random = new Random(1);
+    for (String key : List.of("patient", "a", "b", "c", "d", "e")) {
+      var bytes = new byte[3000];
+      random.nextBytes(bytes);
+      String notes = "x" + HexFormat.of().formatHex(bytes);
+      execute("update cases %s --overwrite --set notes=%s".formatted(key, notes)).assertSuccess();
+    }
+  }
+
+  /** Moves the marker to the term history, after a purge has written the copy to the data files. */
+  private void changeIndexedName() {
+    execute("index create scratch by_name name").assertSuccess();
+    execute("erase scratch other --yes --wait 120").assertSuccess();
+    execute("update scratch patient --overwrite --set name=renamed").assertSuccess();
   }
 
   private void reuseNameOfCopy() {

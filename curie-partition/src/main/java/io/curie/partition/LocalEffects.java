@@ -34,6 +34,11 @@ record LocalEffects(
   }
 
   @Override
+  public void onKeyLogged(RecordKey key) {
+    services.purges().recordLoggedKey(key);
+  }
+
+  @Override
   public void onSnapshotReached(Pin pin) {
     services.snapshots().keepState(partition, pin);
   }
@@ -41,6 +46,7 @@ record LocalEffects(
   @Override
   public void onCatchUpAdmitting() {
     services.snapshots().prepareAdmission(partition);
+    services.purges().forgetFormerValues(partition);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.purge.FormerValues;
 import io.curie.partition.state.SalvagedState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,4 +55,7 @@ public interface Maintenance {
 
   /** Returns whether this shard's files are certain to hold no field of the record {@code key}. */
   boolean isPurged(int partition, RecordKey key);
+
+  /** See {@link FormerValues#pollPurge}. */
+  FormerValues.State pollPurge(FormerValues values);
 }

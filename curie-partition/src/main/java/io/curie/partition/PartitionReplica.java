@@ -382,6 +382,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void finishInstall() {
+    services.purges().forgetFormerValues(partition);
     onChanged.run();
     state = openState();
     services.appliedEpoch().accumulate(state.getCatalogEpoch());

@@ -13,6 +13,7 @@ import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.SpoolDrainer;
 import io.curie.partition.catchup.SweepPacer;
+import io.curie.partition.purge.FormerValues;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;
@@ -285,7 +286,20 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public boolean isPurged(int partition, RecordKey key) {
     PartitionView state = findState(partition);
     return !services.purges().contains(partition, key)
-        && (state == null ? get(partition) == null : state.holdsOnlyErasure(key));
+        && (state == null
+            ? get(partition) == null
+            : services.records().get(partition, key).isErased() && state.hasNoPendingData(key));
+  }
+
+  @Override
+  public FormerValues.State pollPurge(FormerValues values) {
+    PartitionView state = findState(values.partition());
+    if (state != null) {
+      return values.pollPurge(state, services.records(), services.purges());
+    }
+    return isPurged(values.partition(), values.key())
+        ? FormerValues.State.PURGED
+        : FormerValues.State.PURGING;
   }
 
   @Override

@@ -179,6 +179,22 @@ public final class IndexStore {
     onPurged.run();
   }
 
+  /** Old cursors need the former terms of a record that {@code isPresent}, so they expire. */
+  void discardFormerTerms(int partition, byte[] storeKey, boolean isPresent) {
+    TermHistory history = histories.get(partition);
+    List<IndexLayout> layouts =
+        listAllLayouts().stream().filter(layout -> layout.isInTable(storeKey)).toList();
+    if (history == null || layouts.isEmpty()) {
+      return;
+    }
+    if (isPresent) {
+      layouts.forEach(history::removeIndex);
+      trackReadyIndexes(Map.of(partition, history));
+    } else {
+      history.markErased(storeKey);
+    }
+  }
+
   /** Returns whether the index is defined and completely built. */
   public boolean isReady(IndexDefinition definition) {
     IndexWriter writer = findWriter(definition);

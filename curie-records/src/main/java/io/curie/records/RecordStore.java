@@ -265,6 +265,23 @@ public final class RecordStore {
     return new MergeResult(!after.equals(before), after.isErased());
   }
 
+  public static byte[] getStoreKey(int partition, RecordKey key) {
+    return RecordKeys.encode(partition, key);
+  }
+
+  /**
+   * Drops the former versions of a record from its row, and from the term history by the next
+   * purge. No catch-up may be in progress.
+   */
+  public void discardFormerValues(int partition, RecordKey key) {
+    byte[] storeKey = RecordKeys.encode(partition, key);
+    boolean isPresent = get(partition, key).isPresent();
+    if (isPresent) {
+      rows.rewrite(partition, storeKey);
+    }
+    getIndexes().discardFormerTerms(partition, storeKey, isPresent);
+  }
+
   /** Returns the size of a record that {@link #borrowForUpdate} finds in the cache, or else -1. */
   public int getCachedBytes(int partition, RecordKey key) {
     return hasOneVersion(partition) ? cache.getSizeBytes(key) : -1;

@@ -138,6 +138,14 @@ public final class TermHistory {
     save();
   }
 
+  /** Deletes the history of an index. The next {@link #trackIndexes} starts an empty one. */
+  void removeIndex(IndexLayout layout) {
+    IndexHistory index = indexes.remove(layout.getFingerprint());
+    if (index != null) {
+      index.deleteAllBlocks();
+    }
+  }
+
   /** Records the untagged {@code changes} of a record that exists before and after them. */
   void recordVisibleChanges(IndexLayout layout, byte[] storeKey, PostingChanges changes) {
     IndexHistory index = changes.isEmpty() ? null : findIndex(layout);

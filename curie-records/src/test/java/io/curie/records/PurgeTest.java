@@ -64,7 +64,7 @@ final class PurgeTest {
       }
       RecordWriter.flushIndexes(records);
       await(store::checkpoint);
-      await(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
+      await(onRetired -> store.retireErasedValues(List.of(0), List.of(), key -> key, onRetired));
       await(onPurged -> store.purge(List.of(0), store.getRetirementVersion(), onPurged));
     }
     assertThat(findFiles(List.of(keptTerm))).isNotEmpty();
@@ -94,7 +94,7 @@ final class PurgeTest {
           Thread.sleep(1);
         }
       }
-      await(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
+      await(onRetired -> store.retireErasedValues(List.of(0), List.of(), key -> key, onRetired));
       await(onPurged -> store.purge(List.of(0), store.getRetirementVersion(), onPurged));
     }
     assertThat(findFiles(List.of(marker))).isEmpty();

@@ -103,6 +103,7 @@ record ReplicaServer(
           call.accept(maintenance.resolveStoppedBatches(resolve));
       case ReplicaRequest.ReadSalvagePage read -> call.accept(maintenance.readSalvagePage(read));
       case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, call);
+      case ReplicaRequest.PurgeFormerValues purge -> maintenance.purgeFormerValues(purge, call);
     }
   }
 

@@ -52,7 +52,10 @@ interface Engine extends StoreReader, AutoCloseable {
 
   /** See {@link Store#retireErasedValues}. */
   default void retireValues(
-      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onRetired) {
+      List<Integer> partitions,
+      List<byte[]> otherKeys,
+      UnaryOperator<byte[]> ownerKey,
+      Runnable onRetired) {
     onRetired.run();
   }
 

@@ -285,10 +285,13 @@ final class RocksEngine implements Engine {
 
   @Override
   public void retireValues(
-      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onRetired) {
+      List<Integer> partitions,
+      List<byte[]> otherKeys,
+      UnaryOperator<byte[]> ownerKey,
+      Runnable onRetired) {
     RocksTask retirement =
         () -> {
-          rewriteFiles(() -> collector.purge(partitions, ownerKey));
+          rewriteFiles(() -> collector.purge(partitions, otherKeys, ownerKey));
           retiredVersion = valueFiles.getVersion();
         };
     runInBackground(compactionExecutor, "purge the value files", retirement, onRetired);

@@ -389,8 +389,11 @@ public final class Store implements StoreReader, AutoCloseable {
    * time of {@code onRetired}.
    */
   public void retireErasedValues(
-      List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onRetired) {
-    engine.retireValues(partitions, ownerKey, onRetired);
+      List<Integer> partitions,
+      List<byte[]> otherKeys,
+      UnaryOperator<byte[]> ownerKey,
+      Runnable onRetired) {
+    engine.retireValues(partitions, otherKeys, ownerKey, onRetired);
   }
 
   /** Identifies the value files that the finished {@link #retireErasedValues} have replaced. */
@@ -438,7 +441,7 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Frees the disk space of a partition's records, once their deletion is checkpointed. */
   public void reclaimRecordSpace(int partition, Runnable onReclaimed) {
-    engine.retireValues(List.of(partition), UnaryOperator.identity(), () -> {});
+    engine.retireValues(List.of(partition), List.of(), UnaryOperator.identity(), () -> {});
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
     compactRange(
         StoreTable.RECORDS,

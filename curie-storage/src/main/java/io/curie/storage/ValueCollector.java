@@ -155,12 +155,15 @@ final class ValueCollector {
    * Retires each file with a former value of an erased record of {@code partitions}, whose row is
    * too short for a pointer, and each file with any value of one of them that has no rows.
    *
+   * @param otherKeys further records whose former values count as erased
    * @param ownerKey maps the key of a row to that of the record whose erasure deletes the row
    */
-  synchronized void purge(List<Integer> partitions, UnaryOperator<byte[]> ownerKey)
+  synchronized void purge(
+      List<Integer> partitions, List<byte[]> otherKeys, UnaryOperator<byte[]> ownerKey)
       throws RocksDBException, IOException, InterruptedException {
     var emptyPartitions = new BitSet();
     LongStream.Builder hashes = LongStream.builder();
+    otherKeys.forEach(key -> hashes.add(KeyHash.compute(key)));
     try (var options = new ReadOptions()) {
       options.setFillCache(false);
       for (int partition : partitions) {

@@ -292,7 +292,7 @@ final class ValueFilesTest {
       var collector =
           new ValueCollector(
               database, families, families.getLast(), files, new WritePacer(System.nanoTime()));
-      assertThatThrownBy(() -> collector.purge(List.of(0), key -> key))
+      assertThatThrownBy(() -> collector.purge(List.of(0), List.of(), key -> key))
           .isInstanceOf(RocksDBException.class);
       families.forEach(ColumnFamilyHandle::close);
     }
@@ -302,7 +302,7 @@ final class ValueFilesTest {
 
   private void startPurge(
       List<Integer> partitions, UnaryOperator<byte[]> ownerKey, Runnable onPurged) {
-    store.retireErasedValues(partitions, ownerKey, () -> {});
+    store.retireErasedValues(partitions, List.of(), ownerKey, () -> {});
     store.purge(partitions, Long.MAX_VALUE, onPurged);
   }
 

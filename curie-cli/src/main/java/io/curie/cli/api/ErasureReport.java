@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The progress of one erasure in each site, by site name. */
 public record ErasureReport(Map<String, SiteState> sites) {
@@ -30,7 +31,7 @@ public record ErasureReport(Map<String, SiteState> sites) {
   /** Asks every site, except unreachable ones that all others list as retired. */
   public static ErasureReport read(Map<String, ApiClient> clients, String table, String key)
       throws IOException {
-    ApiRequest request = createRequest(table, key);
+    ApiRequest request = createRequest(table, key, /* source= */ null);
     Map<String, SiteState> sites = new LinkedHashMap<>();
     var retiredSites = new RetiredSites();
     for (Map.Entry<String, ApiClient> site : clients.entrySet()) {
@@ -41,13 +42,15 @@ public record ErasureReport(Map<String, SiteState> sites) {
         if (!nodes.isEmpty()) {
           details.add("pending on nodes " + nodes);
         }
+        String state = result.path("state").asText();
+        // Naming the source starts a purge in the copy.
+        String source = state.equals("not_erased") ? null : table;
         boolean isCopied = false;
         for (JsonNode copy : result.path("copies")) {
-          String copyState = readCopyState(site.getValue(), copy.asText(), key);
+          String copyState = readCopyState(site.getValue(), copy.asText(), key, source);
           details.add("copy " + copy.asText() + ": " + copyState);
           isCopied |= !copyState.equals("purged");
         }
-        String state = result.path("state").asText();
         sites.put(
             site.getKey(),
             new SiteState(
@@ -62,10 +65,11 @@ public record ErasureReport(Map<String, SiteState> sites) {
     return new ErasureReport(sites);
   }
 
-  /** Only an erasure counts, since a delete or a drop leaves the values in histories and files. */
-  private static String readCopyState(ApiClient site, String copy, String key) throws IOException {
+  /** A delete or a drop is not enough, since it leaves the values in histories and files. */
+  private static String readCopyState(
+      ApiClient site, String copy, String key, @Nullable String source) throws IOException {
     try {
-      String state = site.send(createRequest(copy, key)).path("state").asText();
+      String state = site.send(createRequest(copy, key, source)).path("state").asText();
       if (!state.equals("not_erased")) {
         return state;
       }
@@ -81,8 +85,12 @@ public record ErasureReport(Map<String, SiteState> sites) {
     }
   }
 
-  private static ApiRequest createRequest(String table, String key) {
-    return ApiRequest.administer(AdminOperation.ERASURE_STATUS, Map.of("table", table, "key", key));
+  private static ApiRequest createRequest(String table, String key, @Nullable String source) {
+    return ApiRequest.administer(
+        AdminOperation.ERASURE_STATUS,
+        source == null
+            ? Map.of("table", table, "key", key)
+            : Map.of("table", table, "key", key, "source", source));
   }
 
   /** Returns whether the purge is complete, except in a copy in which the key is not erased. */

@@ -77,8 +77,17 @@ public final class TableRestore {
             forEachBatch(reader, sourceTable, batch -> writeBatch(batch, targetTable, writer)));
     if (isTableDeclared) {
       declareTable(targetTable, /* isComplete= */ true);
+      markCopy(sourceTable, targetTable, /* isRunning= */ false);
     }
     return Objects.requireNonNull(counts.get());
+  }
+
+  private void markCopy(String sourceTable, String targetTable, boolean isRunning)
+      throws IOException {
+    site.send(
+        ApiRequest.administer(
+            AdminOperation.TABLE_MARK_COPY,
+            Map.of("table", targetTable, "source", sourceTable, "is_running", isRunning)));
   }
 
   /**
@@ -184,10 +193,7 @@ public final class TableRestore {
 
     if (!isTableDeclared) {
       declareTable(targetTable, /* isComplete= */ false);
-      String sourceTable = batch.getFirst().key().getTable();
-      site.send(
-          ApiRequest.administer(
-              AdminOperation.TABLE_MARK_COPY, Map.of("table", targetTable, "source", sourceTable)));
+      markCopy(batch.getFirst().key().getTable(), targetTable, /* isRunning= */ true);
       isTableDeclared = true;
     }
     Set<String> erasedKeys = findErasedKeys(batch);

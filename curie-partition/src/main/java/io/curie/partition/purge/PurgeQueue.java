@@ -2,15 +2,19 @@ package io.curie.partition.purge;
 
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
+import io.curie.records.RecordStore;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -25,11 +29,15 @@ public final class PurgeQueue {
   private static final byte[] KEY_PREFIX = {'e'};
 
   private static final int MAX_SCOPE_KEY_COUNT = 64;
+  private static final int MAX_FORMER_VALUES_COUNT = 1024;
 
   /** The erased records of a partition whose data may be in the files. */
   private static final class Scope {
     final Set<RecordKey> keys = new HashSet<>();
     boolean hasAllKeys;
+
+    /** The keys of {@link FormerValues}. No row marks them, unlike the erased ones. */
+    final Set<RecordKey> unerasedKeys = new HashSet<>();
   }
 
   private final Store store;
@@ -37,6 +45,9 @@ public final class PurgeQueue {
 
   /** The started batches, from the oldest. */
   private final Deque<Map<Integer, Scope>> batches = new ArrayDeque<>();
+
+  /** The latest requests that still stand. One that is forgotten costs another purge. */
+  private final SequencedMap<RecordKey, FormerValues> formerValues = new LinkedHashMap<>();
 
   private long requestCount;
 
@@ -53,6 +64,7 @@ public final class PurgeQueue {
 
   public void add(int partition) {
     openScope(partition).hasAllKeys = true;
+    forgetFormerValues(partition);
   }
 
   /** Like {@link #add}, but the partition's other erased records still count as purged. */
@@ -63,6 +75,53 @@ public final class PurgeQueue {
     } else {
       scope.hasAllKeys = true;
     }
+  }
+
+  /** Requests the purge of {@code values}, and returns false if too many of them wait already. */
+  boolean tryAddFormerValues(FormerValues values) {
+    Scope scope = openScope(values.partition());
+    if (scope.unerasedKeys.size() >= MAX_FORMER_VALUES_COUNT) {
+      return false;
+    }
+    scope.unerasedKeys.add(values.key());
+    formerValues.putLast(values.key(), values);
+    if (formerValues.size() > MAX_FORMER_VALUES_COUNT) {
+      formerValues.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /** Returns whether a purge of {@code values} was requested after they were last logged. */
+  boolean hasRequested(FormerValues values) {
+    return values.equals(formerValues.get(values.key()));
+  }
+
+  /** Reports that the log holds a change of {@code key}, which is not erased. */
+  public void recordLoggedKey(RecordKey key) {
+    if (!formerValues.isEmpty()) {
+      formerValues.computeIfPresent(key, (_, values) -> values.isReused() ? values : null);
+    }
+  }
+
+  void forgetFormerValues(RecordKey key) {
+    formerValues.remove(key);
+  }
+
+  /** Reports that any record of {@code partition} may have changed. */
+  public void forgetFormerValues(int partition) {
+    formerValues.values().removeIf(values -> values.partition() == partition);
+  }
+
+  /** Returns the store keys of the {@link FormerValues} of the latest batch. */
+  List<byte[]> listUnerasedStoreKeys() {
+    List<byte[]> storeKeys = new ArrayList<>();
+    batches
+        .getLast()
+        .forEach(
+            (partition, scope) ->
+                scope.unerasedKeys.forEach(
+                    key -> storeKeys.add(RecordStore.getStoreKey(partition, key))));
+    return storeKeys;
   }
 
   long getRequestCount() {
@@ -85,7 +144,12 @@ public final class PurgeQueue {
   public boolean contains(int partition, RecordKey key) {
     return listScopeMaps()
         .map(scopes -> scopes.get(partition))
-        .anyMatch(scope -> scope != null && (scope.hasAllKeys || scope.keys.contains(key)));
+        .anyMatch(
+            scope ->
+                scope != null
+                    && (scope.hasAllKeys
+                        || scope.keys.contains(key)
+                        || scope.unerasedKeys.contains(key)));
   }
 
   private Stream<Map<Integer, Scope>> listScopeMaps() {

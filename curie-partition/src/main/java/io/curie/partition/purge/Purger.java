@@ -239,6 +239,7 @@ public final class Purger {
     long startNanos = store.getRewriteNanos();
     store.retireErasedValues(
         partitions,
+        queue.listUnerasedStoreKeys(),
         HistoryRows::getRecordStoreKey,
         () -> {
           extendPause(store.getRewriteNanos() - startNanos);

@@ -431,9 +431,8 @@ public final class PartitionState implements PartitionView {
   }
 
   @Override
-  public boolean holdsOnlyErasure(RecordKey key) {
-    return records.get(partition, key).isErased()
-        && rows.getPhase() == StagedRows.Phase.IDLE
+  public boolean hasNoPendingData(RecordKey key) {
+    return rows.getPhase() == StagedRows.Phase.IDLE
         && batches.findLock(key) == null
         && !admittedDeltas.contains(key)
         && !deltas.hasUnappliedChange(key);

@@ -64,8 +64,8 @@ public interface PartitionView {
   /** Returns false only if no epoch, known here or not, can change {@code key}; null is any key. */
   boolean mayHaveStagedChange(@Nullable RecordKey key);
 
-  /** Returns whether {@code key} is erased, and nothing that waits for admission can name it. */
-  boolean holdsOnlyErasure(RecordKey key);
+  /** Returns whether no batch, and nothing that waits for admission, can name {@code key}. */
+  boolean hasNoPendingData(RecordKey key);
 
   /** Returns whether advancing to {@code next} could change any record. */
   boolean isChangedBy(Epoch next);

@@ -13,15 +13,11 @@ import io.curie.records.RecordStore;
  */
 record PurgeTrigger(RecordStore records, int partition, ReplicaListener listener) {
   void purgeIfErased(RecordKey key, CrdtRecord record) {
-    if (record.isErased()) {
-      listener.onErasedKeyChanged(key);
-    }
+    reportKey(key, record.isErased());
   }
 
   void purgeIfErased(RecordKey key, MergeResult result) {
-    if (result.isErased()) {
-      listener.onErasedKeyChanged(key);
-    }
+    reportKey(key, result.isErased());
   }
 
   void purgeIfErased(RecordKey key) {
@@ -49,6 +45,14 @@ record PurgeTrigger(RecordStore records, int partition, ReplicaListener listener
         purgeIfErased(StreamEntry.readKey(new ByteReader(entry)));
       }
       sequence++;
+    }
+  }
+
+  private void reportKey(RecordKey key, boolean isErased) {
+    if (isErased) {
+      listener.onErasedKeyChanged(key);
+    } else {
+      listener.onKeyLogged(key);
     }
   }
 }

@@ -21,6 +21,9 @@ public interface ReplicaListener {
     onErasedData();
   }
 
+  /** Reports that the log holds a change of the record {@code key}, which is not erased. */
+  default void onKeyLogged(RecordKey key) {}
+
   /** Reports that the state is that of a snapshot's {@code pin}. */
   default void onSnapshotReached(Pin pin) {}
 

@@ -167,16 +167,18 @@ public final class CatalogService {
 
   /** Records that a table holds records of another one, so that erasures' statuses name it. */
   public void markCopy(AdminArguments arguments, Consumer<Response> callback) {
-    arguments.checkNames("table", "source");
+    arguments.checkNames("table", "source", "is_running");
     String table = arguments.getString("table");
     String source = arguments.getString("source");
     Limits.checkName("source", source);
-    var change = CatalogChange.put(Catalog.getCopyKey(table, source), Value.from(List.of()));
+    Value definition =
+        arguments.getFlag("is_running") ? Catalog.RUNNING_COPY : Value.from(List.of());
     withCurrentCatalog(
         callback,
         catalog -> {
           catalog.getTable(table);
-          applyChanges(List.of(change), Map.of(), callback);
+          String key = Catalog.getCopyKey(table, source, catalog.getGeneration(table));
+          applyChanges(List.of(CatalogChange.put(key, definition)), Map.of(), callback);
         });
   }
 

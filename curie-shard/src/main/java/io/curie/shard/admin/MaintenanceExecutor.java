@@ -6,6 +6,7 @@ import io.curie.partition.Maintenance;
 import io.curie.partition.Partition;
 import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.purge.FormerValues;
 import io.curie.partition.state.AttemptStatus;
 import io.curie.partition.state.SalvagedState;
 import io.curie.partition.stream.BranchTip;
@@ -89,8 +90,30 @@ public record MaintenanceExecutor(
 
   public void checkPurge(ReplicaRequest.CheckPurge request, Consumer<ReplicaReply> callback) {
     PartitionKey key = request.key();
-    Supplier<ReplicaReply> check =
-        () -> confirmIf(replicas.isPurged(key.partition(), key.key()), key.partition());
+    checkAfterBarrier(
+        key,
+        () -> confirmIf(replicas.isPurged(key.partition(), key.key()), key.partition()),
+        callback);
+  }
+
+  public void purgeFormerValues(
+      ReplicaRequest.PurgeFormerValues request, Consumer<ReplicaReply> callback) {
+    PartitionKey key = request.key();
+    var values =
+        new FormerValues(key.partition(), key.key(), request.generation(), request.formerWrites());
+    checkAfterBarrier(
+        key,
+        () ->
+            switch (replicas.pollPurge(values)) {
+              case HELD -> new ReplicaReply.ValuesHeld();
+              case PURGING -> createRefusal(key.partition());
+              case PURGED -> new ReplicaReply.Confirmed();
+            },
+        callback);
+  }
+
+  private void checkAfterBarrier(
+      PartitionKey key, Supplier<ReplicaReply> check, Consumer<ReplicaReply> callback) {
     if (replicas.hasReplica(key.partition())) {
       // The barrier ends after the truncation of a deposed leader's entries, which queues a purge.
       readBatcher.read(RecordExecutor.getPartitions(List.of(key)), callback, _ -> check.get());

@@ -16,8 +16,10 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.ReplicaReply;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public record MaintenanceService(
     SiteClient siteClient, SiteDirectory directory, CatalogCache catalogs) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
+  private static final String NOT_ERASED = "not_erased";
 
   public void execute(
       AdminOperation operation,
@@ -233,25 +236,58 @@ public record MaintenanceService(
   private void describeErasure(AdminArguments arguments, Consumer<Response> callback) {
     List<PartitionKey> keys =
         resolveKeys(arguments.getString("table"), List.of(arguments.getString("key")));
+    PartitionKey key = keys.getFirst();
+    String source = arguments.contains("source") ? arguments.getString("source") : null;
     findErasedKeys(
         keys,
         callback,
         erasedKeys -> {
-          if (erasedKeys.isEmpty()) {
-            respondWithStatus("not_erased", Set.of(), keys.getFirst(), callback);
+          if (!erasedKeys.isEmpty()) {
+            checkPurge(key, new ReplicaRequest.CheckPurge(key), callback);
+          } else if (source == null) {
+            respondWithStatus(NOT_ERASED, Set.of(), key, callback);
           } else {
-            checkPurge(keys.getFirst(), callback);
+            catalogs.refresh(isCurrent -> purgeFormerValues(key, source, isCurrent, callback));
           }
         });
   }
 
+  /** Purges what the table of {@code key} has copied from {@code source}, if it holds no more. */
+  private void purgeFormerValues(
+      PartitionKey key, String source, boolean isCatalogCurrent, Consumer<Response> callback) {
+    if (!isCatalogCurrent) {
+      callback.accept(Scatter.createNoQuorumFailure(Partitioner.SYSTEM_PARTITION));
+      return;
+    }
+    Catalog catalog = catalogs.get();
+    String table = key.key().getTable();
+    Catalog.CopyMark mark = catalog.findLastCopyMark(table, source);
+    boolean isReused = mark != null && mark.generation() < catalog.getGeneration(table);
+    // A running copy may have checked the key before its erasure, and write it later.
+    if (mark == null || (mark.isRunning() && !isReused && catalog.findTable(table) != null)) {
+      respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+    } else {
+      checkPurge(
+          key,
+          new ReplicaRequest.PurgeFormerValues(
+              key,
+              mark.generation(),
+              isReused ? catalog.getFormerWrites(table).getSequences(key.partition()) : null),
+          callback);
+    }
+  }
+
   /** Asks every node, because one that has no replica now may have had one. */
-  private void checkPurge(PartitionKey key, Consumer<Response> callback) {
+  private void checkPurge(PartitionKey key, ReplicaRequest request, Consumer<Response> callback) {
     int shardIndex = siteClient.environment().cluster().getShardIndex(key.partition());
     siteClient.broadcast(
-        _ -> new ReplicaRequest.CheckPurge(key),
+        _ -> request,
         PURGE_CHECK_TIMEOUT,
         replies -> {
+          if (replies.containsValue(new ReplicaReply.ValuesHeld())) {
+            respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+            return;
+          }
           Set<Integer> pendingNodeIds = new TreeSet<>();
           directory.getLayout().nodes().forEach(node -> pendingNodeIds.add(node.id()));
           replies.forEach(

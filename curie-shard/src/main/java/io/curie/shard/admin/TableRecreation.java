@@ -38,15 +38,20 @@ record TableRecreation(
         keys,
         callback,
         contexts ->
-            drops.barrier().awaitExchange(isUnused -> readFormerWrites(keys, contexts, isUnused)));
+            drops
+                .barrier()
+                .awaitExchange(
+                    isUnused ->
+                        readFormerWrites(keys, contexts, isUnused, catalog.isCopy(table.name()))));
   }
 
   /**
    * The table is found dropped and empty after this read, so none of those writes is to its
    * successor, or has left a record.
    */
-  private void readFormerWrites(List<String> keys, Map<String, byte[]> contexts, boolean isUnused) {
-    if (!contexts.containsKey(Catalog.getHistoryKey(table.name()))) {
+  private void readFormerWrites(
+      List<String> keys, Map<String, byte[]> contexts, boolean isUnused, boolean isCopy) {
+    if (!isCopy && !contexts.containsKey(Catalog.getHistoryKey(table.name()))) {
       confirmDrop(keys, contexts, isUnused, List.of());
       return;
     }
@@ -84,6 +89,12 @@ record TableRecreation(
               && keys.containsAll(catalog.listDroppedKeys(table.name()))) {
             // They precede the removal of the history's option, which a repeated request tests.
             List<CatalogChange> changes = new ArrayList<>(firstChanges);
+            if (isUnused && !firstChanges.isEmpty() && catalog.isCopy(table.name())) {
+              int generation = catalog.getGeneration(table.name()) + 1;
+              changes.add(
+                  CatalogChange.put(
+                      Catalog.getGenerationKey(table.name(), generation), Value.from(List.of())));
+            }
             changes.addAll(listChanges(catalog, contexts, isUnused));
             catalogService.applyChanges(changes, callback);
           } else {

@@ -1,8 +1,6 @@
 package io.curie.shard.catalog;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
@@ -14,6 +12,7 @@ import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * former_writes/TABLE [{@link FormerWrites}]
  * former/TABLE      [actor, ...]
  * retention/TABLE/DAYS []
- * copy/TABLE/SOURCE []
+ * copy/TABLE/SOURCE[/GENERATION] [], or {@link #RUNNING_COPY}
+ * generation/TABLE/N []
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
  * </pre>
@@ -68,6 +68,12 @@ public final class Catalog {
     }
   }
 
+  /** States that a {@code generation} of {@code table} has received records of {@code source}. */
+  public record CopyMark(String table, String source, int generation, boolean isRunning) {}
+
+  /** Marks a copy that may receive further records. */
+  public static final Value RUNNING_COPY = Value.from(List.of("running"));
+
   public static final String DEFINITION_FIELD = "definition";
 
   /** A copy of the definition, which survives a concurrent deletion but yields to a replacement. */
@@ -92,7 +98,8 @@ public final class Catalog {
   private final Map<String, List<Integer>> formerActorsByTable = new HashMap<>();
   private final Map<String, FormerWrites> formerWritesByTable = new HashMap<>();
   private final Map<String, Integer> maxHistoryDaysByTable = new HashMap<>();
-  private final SetMultimap<String, String> sourcesByCopy = TreeMultimap.create();
+  private final Map<String, Integer> generationsByTable = new HashMap<>();
+  private final List<CopyMark> copyMarks = new ArrayList<>();
   private final List<String> droppedTables = new ArrayList<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
   private final Credentials credentials = new Credentials();
@@ -121,6 +128,8 @@ public final class Catalog {
       if (Credentials.isMultiValued(key) || key.startsWith(getFormerWritesKey(""))) {
         definitions.put(key + VALUE_SEPARATOR + candidates.indexOf(candidate), candidate);
       } else if (candidate.equals(RECREATED) && key.startsWith(getDropKey(""))) {
+        definitions.put(key, candidate);
+      } else if (candidate.equals(RUNNING_COPY) && key.startsWith("copy/")) {
         definitions.put(key, candidate);
       } else if (key.startsWith(getTableKey("")) && candidate.asList().getFirst().asBoolean()) {
         definitions.put(key, candidate);
@@ -172,7 +181,11 @@ public final class Catalog {
           droppedTables.add(key[1]);
         }
       }
-      case "copy" -> sourcesByCopy.put(key[1], key[2]);
+      case "copy" ->
+          copyMarks.add(
+              new CopyMark(
+                  key[1], key[2], key.length > 3 ? Integer.parseInt(key[3]) : 0, !items.isEmpty()));
+      case "generation" -> generationsByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
       case "index" -> addIndex(key[1], key[2], toStrings(items));
       case ServingIndexes.KIND -> servingIndexes.addDefinition(recordKey, items);
       default -> credentials.addDefinition(recordKey, items);
@@ -240,13 +253,39 @@ public final class Catalog {
   public List<String> listCopies(String table) {
     List<String> found = new ArrayList<>(List.of(table));
     for (int index = 0; index < found.size(); index++) {
-      for (Map.Entry<String, String> copy : sourcesByCopy.entries()) {
-        if (copy.getValue().equals(found.get(index)) && !found.contains(copy.getKey())) {
-          found.add(copy.getKey());
+      for (CopyMark mark : copyMarks) {
+        if (mark.source().equals(found.get(index)) && !found.contains(mark.table())) {
+          found.add(mark.table());
         }
       }
     }
     return found.stream().skip(1).toList();
+  }
+
+  /** Returns the last copy into {@code table} of {@code source} or of its copies. */
+  public @Nullable CopyMark findLastCopyMark(String table, String source) {
+    List<String> copies = listCopies(source);
+    return copyMarks.stream()
+        .filter(mark -> mark.table().equals(table))
+        .filter(mark -> mark.source().equals(source) || copies.contains(mark.source()))
+        .max(Comparator.comparingInt(CopyMark::generation).thenComparing(CopyMark::isRunning))
+        .orElse(null);
+  }
+
+  /** Returns how often a copy named {@code table} was empty in all sites, and created again. */
+  public int getGeneration(String table) {
+    return generationsByTable.getOrDefault(table, 0);
+  }
+
+  /** Returns {@link Table#formerWrites}, also of a dropped table. */
+  public FormerWrites getFormerWrites(String table) {
+    return formerWritesByTable.getOrDefault(table, FormerWrites.NONE);
+  }
+
+  /** Returns whether the present generation of {@code table} is a copy of any table. */
+  public boolean isCopy(String table) {
+    return copyMarks.stream()
+        .anyMatch(mark -> mark.table().equals(table) && mark.generation() == getGeneration(table));
   }
 
   public List<IndexDefinition> listIndexes(String table) {
@@ -307,8 +346,12 @@ public final class Catalog {
     return "retention/" + table.name() + "/" + days;
   }
 
-  public static String getCopyKey(String table, String source) {
-    return "copy/" + table + "/" + source;
+  public static String getGenerationKey(String table, int generation) {
+    return "generation/" + table + "/" + generation;
+  }
+
+  public static String getCopyKey(String table, String source, int generation) {
+    return "copy/" + table + "/" + source + (generation == 0 ? "" : "/" + generation);
   }
 
   public static String getDropKey(String table) {

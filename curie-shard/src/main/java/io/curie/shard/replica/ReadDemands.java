@@ -45,7 +45,8 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.ReadCatalog _,
           ReplicaRequest.ReadSalvagePage _,
           ReplicaRequest.ListBackupChanges _,
-          ReplicaRequest.CheckPurge _ ->
+          ReplicaRequest.CheckPurge _,
+          ReplicaRequest.PurgeFormerValues _ ->
           Demand.NONE;
       // The gateway's admission, the log's limits and ChunkUploads bound what is written.
       case ReplicaRequest.WriteRecord _,

@@ -335,6 +335,10 @@ public interface ReplicaReply {
   @Tag(21)
   record Confirmed() implements ReplicaReply {}
 
+  /** A record or its history may hold the values whose purge was requested. */
+  @Tag(151)
+  record ValuesHeld() implements ReplicaReply {}
+
   @Tag(26)
   record Tips(List<BranchTip> tips) implements ReplicaReply {}
 

@@ -298,6 +298,14 @@ public sealed interface ReplicaRequest {
   @Tag(23)
   record CheckPurge(PartitionKey key) implements ReplicaRequest {}
 
+  /**
+   * Like {@link CheckPurge}, for {@link io.curie.partition.purge.FormerValues}, whose purge it
+   * requests. The reply may also be {@link ReplicaReply.ValuesHeld}.
+   */
+  @Tag(151)
+  record PurgeFormerValues(PartitionKey key, int generation, @Nullable VersionVector formerWrites)
+      implements ReplicaRequest {}
+
   /** Stops the shard's replicas for a salvage; {@link ReplicaReply.Stopped}. */
   @Tag(24)
   record StopReplicas() implements ReplicaRequest {}
