@@ -207,7 +207,11 @@ final class FatalErrorTest extends ChildNodeFixture {
   private boolean updateRecords() throws InterruptedException {
     for (String path : savedPaths) {
       if (send("GET", path + "?fields=count", "") != 200
-          || send("PATCH", path, "{\"set\": {\"count\": " + random.nextInt() + "}}") != 200) {
+          || send(
+                  "PATCH",
+                  path,
+                  "{\"set\": {\"count\": " + random.nextInt() + "}, \"overwrite\": true}")
+              != 200) {
         return false;
       }
     }
