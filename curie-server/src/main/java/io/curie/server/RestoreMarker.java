@@ -26,6 +26,7 @@ record RestoreMarker(Path logDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreMarker.class);
   private static final String NAME = "marker";
   private static final String LINK_NAME = "marker.link";
+  private static final String FINAL_LINE = "final\n";
 
   /** Tolerates a file system that sets a written file's two times one after the other. */
   private static final Duration MAX_TIME_DIFFERENCE = Duration.ofMillis(100);
@@ -34,11 +35,15 @@ record RestoreMarker(Path logDirectory) {
   boolean isCurrent() {
     Path file = logDirectory.resolve(NAME);
     try {
-      return Files.notExists(file)
-          || (List.of(describeFiles(file), describeFiles(file) + describeLink())
-                  .contains(Files.readString(file, StandardCharsets.ISO_8859_1))
-              && !isRewritten("end0")
-              && !isRewritten("end1"));
+      if (Files.notExists(file)) {
+        return true;
+      }
+      String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+      boolean isFinal = text.endsWith(FINAL_LINE);
+      return List.of(describeFiles(file), describeFiles(file) + describeLink())
+              .contains(text.replace(FINAL_LINE, ""))
+          && !isRewritten("end0", isFinal)
+          && !isRewritten("end1", isFinal);
     } catch (IOException e) {
       LOG.warn("Cannot check {}: {}", file, e.toString());
       return false;
@@ -47,12 +52,21 @@ record RestoreMarker(Path logDirectory) {
 
   /** Leaves the previous marker if it fails, because a node must start on a full disk. */
   void replaceFile() {
+    writeFile("");
+  }
+
+  /** Like {@link #replaceFile}, after the last write of a process. */
+  void writeFinalFile() {
+    writeFile(FINAL_LINE);
+  }
+
+  private void writeFile(String lastLine) {
     createLink();
     Path temporary = logDirectory.resolve(NAME + ".tmp");
     try {
       Files.deleteIfExists(temporary);
       FileTime creationTime = readCreationTime(Files.createFile(temporary));
-      Files.writeString(temporary, describeFiles(temporary) + describeLink());
+      Files.writeString(temporary, describeFiles(temporary) + describeLink() + lastLine);
       // A file system without creation times reports the modification time instead.
       FileSync.syncPath(Files.setLastModifiedTime(temporary, creationTime));
       Files.move(temporary, logDirectory.resolve(NAME), ATOMIC_MOVE);
@@ -75,16 +89,21 @@ record RestoreMarker(Path logDirectory) {
   }
 
   /**
-   * Returns whether a tool has set back the modification time of the file {@code name} since the
-   * last marker. A recursive {@code chown} or {@code chmod} differs, because it changes the owner
-   * file too.
+   * Returns whether a tool may have set back the modification time of the file {@code name} since
+   * the last marker. A recursive {@code chown} or {@code chmod}, which changes the owner file too,
+   * can hide that. It is harmless only if the marker {@code isFinal}, since a copy with that marker
+   * has all writes.
    */
-  private boolean isRewritten(String name) throws IOException {
-    Instant modified = Files.getLastModifiedTime(logDirectory.resolve(name)).toInstant();
+  private boolean isRewritten(String name, boolean isFinal) throws IOException {
+    Instant modified = readModificationTime(name);
     Instant changed = readChangeTime(name);
     return changed.isAfter(modified.plus(MAX_TIME_DIFFERENCE))
-        && changed.isAfter(readChangeTime(NAME))
-        && readChangeTime(ShardDirectory.OWNER_FILE).isBefore(modified);
+        && changed.isAfter(readModificationTime(NAME))
+        && (!isFinal || readChangeTime(ShardDirectory.OWNER_FILE).isBefore(modified));
+  }
+
+  private Instant readModificationTime(String name) throws IOException {
+    return Files.getLastModifiedTime(logDirectory.resolve(name)).toInstant();
   }
 
   private Instant readChangeTime(String name) throws IOException {

@@ -72,6 +72,6 @@ record ShardStorage(
         markerTimer) {
       logDisk.close();
     }
-    marker.replaceFile();
+    marker.writeFinalFile();
   }
 }

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ShardDirectoryTest {
   @Test
@@ -85,11 +84,12 @@ final class ShardDirectoryTest {
   }
 
   @Test
-  void endMarkThatWasRewrittenInPlaceIsRecognizedButARecursiveChmodIsNot(@TempDir Path root)
-      throws Exception {
+  void endMarkThatWasRewrittenInPlaceIsRecognizedButARecursiveChmodAfterAStopIsNot(
+      @TempDir Path root) throws Exception {
     ShardDirectory shard = createShard(root);
     String identity = startShard(shard);
     Path endMark = Files.writeString(shard.getLogPath().resolve("end0"), "first");
+    shard.getRestoreMarker().writeFinalFile();
     Polling.sleep(Duration.ofMillis(150));
     runCommand(root, "chmod", "-R", "go-rwx", "shard0");
     assertThat(startShard(shard)).isEqualTo(identity);
@@ -102,7 +102,6 @@ final class ShardDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("the chmod hides the rewrite, and no reboot has changed the identity")
   void rewriteInPlaceBeforeARecursiveChmodChangesTheIdentity(@TempDir Path root) throws Exception {
     ShardDirectory shard = createShard(root);
     String identity = startShard(shard);
@@ -126,6 +125,7 @@ final class ShardDirectoryTest {
   void fileIdentitySurvivesAChangeOfOwner(@TempDir Path root) throws IOException {
     ShardDirectory shard = createShard(root);
     String identity = startShard(shard);
+    shard.getRestoreMarker().writeFinalFile();
 
     for (String name : List.of("owner", "marker", "end0", "end1")) {
       Files.setOwner(shard.getLogPath().resolve(name), Files.getOwner(root));

@@ -231,7 +231,8 @@ final class ValueFilesTest {
   private void eraseAndRetire(int id) throws Exception {
     store.put(RECORDS, createKey(id), new byte[] {1});
     tasks.awaitCallback(store::checkpoint);
-    tasks.awaitCallback(onRetired -> store.retireErasedValues(List.of(0), key -> key, onRetired));
+    tasks.awaitCallback(
+        onRetired -> store.retireErasedValues(List.of(0), List.of(), key -> key, onRetired));
   }
 
   @Test
