@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In site 0, node 0 has only its disk's reserve left, while site 1 keeps writing. */
 final class DiskReserveTest {
@@ -91,6 +92,17 @@ final class DiskReserveTest {
       secondNode.start();
     }
     sites.runSeconds(15);
+
+    assertThat(sites.scan(0)).as("the records of a scan").hasSize(KEY_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("an admission cannot commit while only one running replica can store entries")
+  void readsContinueWithASecondNodeDownAfterTheReserveIsUsed() {
+    fillFirstDisk(ScriptedCluster.SMALL_BOUNDS);
+    nodes.get(0).setDiskFull(true);
+    awaitPendingAdmission().kill();
+    sites.runSeconds(4);
 
     assertThat(sites.scan(0)).as("the records of a scan").hasSize(KEY_COUNT);
   }
