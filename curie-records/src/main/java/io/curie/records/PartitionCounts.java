@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
 /**
  * Posting counts per partition, as a bare array to save a cache miss for each leaf that a count
  * sums. A cell has the partition in its upper 16 bits, then the {@link Posting#TAGS}, and the count
- * in 14 bits; the size of a leaf keeps the count far below that limit.
+ * in 14 bits. A larger count, which only the leaf of a snapshot can reach, takes several cells.
  */
 final class PartitionCounts {
   private static final int COUNT_BITS = 14;
@@ -21,21 +21,24 @@ final class PartitionCounts {
   static int[] add(int[] cells, int partition, int flags, int change) {
     int emptyCell = partition << Short.SIZE | (flags & Posting.TAGS) >>> CELL_TO_FLAGS_SHIFT;
     int index = 0;
-    while (index < cells.length && (cells[index] & ~COUNT_MASK) != emptyCell) {
+    // The change must not carry into the tags, nor borrow from them.
+    while (index < cells.length
+        && ((cells[index] & ~COUNT_MASK) != emptyCell
+            || ((cells[index] + change) & ~COUNT_MASK) != emptyCell)) {
       index++;
     }
-    int[] result = cells;
-    if (index == cells.length) {
-      result = Arrays.copyOf(cells, index + 1);
-      result[index] = emptyCell;
+    if (index < cells.length) {
+      cells[index] += change;
+      return cells;
     }
-    if ((result[index] & COUNT_MASK) + change < 0) {
+    if (change < 0) {
       if ((flags & Posting.TAGS) == 0) {
-        return add(result, partition, Posting.PENDING_ADDITION, change); // It has been published.
+        return add(cells, partition, Posting.PENDING_ADDITION, change); // It has been published.
       }
       throw new InconsistentIndexException("an index counts fewer postings than were removed");
     }
-    result[index] += change;
+    int[] result = Arrays.copyOf(cells, index + 1);
+    result[index] = emptyCell + change;
     return result;
   }
 

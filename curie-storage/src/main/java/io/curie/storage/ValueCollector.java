@@ -1,6 +1,8 @@
 package io.curie.storage;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.curie.storage.ValueFile.IndexEntry;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -121,7 +124,7 @@ final class ValueCollector {
         .filter(file -> !damagedFileNumbers.contains(file.number()));
   }
 
-  private List<IndexEntry> readIndex(ValueFile file) {
+  private Iterable<IndexEntry> readIndex(ValueFile file) {
     lastReadFileNumber = file.number();
     return file.readIndex();
   }
@@ -172,6 +175,7 @@ final class ValueCollector {
         try (var rows =
             new RocksCursor(database, records, options, range, false, (_, row) -> row, _ -> {})) {
           while (rows.next()) {
+            checkInterrupt();
             emptyPartitions.clear(partition);
             byte[] key = rows.getKey();
             if (ValuePointer.Row.decode(rows.getValue()).pointer() == null
@@ -189,7 +193,8 @@ final class ValueCollector {
                 || (Arrays.binarySearch(inlineHashes, KeyHash.compute(ownerKey.apply(entry.key())))
                         >= 0
                     && findLiveRow(entry) == null);
-    collectFiles(files.listCollectable(), file -> file.readIndex().stream().anyMatch(mayBeErased));
+    collectFiles(
+        files.listCollectable(), file -> Iterables.any(file.readIndex(), mayBeErased::test));
   }
 
   private void collectFiles(List<ValueFile> candidates, Predicate<ValueFile> isSelected)
@@ -211,8 +216,8 @@ final class ValueCollector {
 
   /** Samples equally spaced bytes, so that an entry counts by its size. */
   private boolean hasExcessGarbage(ValueFile file) {
-    List<IndexEntry> entries = readIndex(file);
-    ValuePointer last = entries.getLast().pointer();
+    Iterable<IndexEntry> entries = readIndex(file);
+    ValuePointer last = Iterables.getLast(entries).pointer();
     double spacing = (double) (last.offset() + last.length()) / SAMPLES_PER_FILE;
     double phase = random.nextDouble();
     int garbageCount = 0;
@@ -234,14 +239,19 @@ final class ValueCollector {
       // RocksDB needs the free space to resume after a full disk, so no copy may take it first.
       writeBatch(emptyBatch, List.of());
     }
-    List<Move> moves = new ArrayList<>();
+    // A second pass over the indexes finds the moves, which would not fit in the heap.
+    var copiedEntries = new BitSet();
     List<ValueFile> outputs;
     try (var writer = new ValueFileWriter(files, pacer::getCollectionBytesPerSecond)) {
+      int entryIndex = 0;
       for (ValueFile file : group) {
         for (IndexEntry entry : readIndex(file)) {
+          checkInterrupt();
           if (findLiveRow(entry) != null) {
-            moves.add(new Move(entry, writer.append(entry.key(), file.readEntry(entry.pointer()))));
+            writer.append(entry.key(), file.readEntry(entry.pointer()));
+            copiedEntries.set(entryIndex);
           }
+          entryIndex++;
         }
       }
       outputs = writer.finish();
@@ -250,8 +260,11 @@ final class ValueCollector {
     boolean isComplete = false;
     try (var batch = new WriteBatch()) {
       files.addFiles(outputs, batch);
-      for (List<Move> batchMoves : Lists.partition(moves, ROWS_PER_BATCH)) {
-        writeBatch(batch, batchMoves);
+      Iterator<List<Move>> moves =
+          Iterators.partition(readMoves(group, copiedEntries, outputs), ROWS_PER_BATCH);
+      while (moves.hasNext()) {
+        checkInterrupt();
+        writeBatch(batch, moves.next());
         isListed = true;
         batch.clear();
       }
@@ -275,6 +288,38 @@ final class ValueCollector {
     }
     group.forEach(files::retireFile);
     files.deleteUnusedFiles();
+  }
+
+  /** Returns the entries of {@code group}. An iteration holds one file's index at a time. */
+  private Iterable<IndexEntry> readIndexes(List<ValueFile> group) {
+    return Iterables.concat(Iterables.transform(group, this::readIndex));
+  }
+
+  /** The entries of {@code outputs} are the {@code copiedEntries} of {@code sources}, in order. */
+  private Iterator<Move> readMoves(
+      List<ValueFile> sources, BitSet copiedEntries, List<ValueFile> outputs) {
+    Iterator<IndexEntry> sourceEntries = readIndexes(sources).iterator();
+    Iterator<IndexEntry> targets = readIndexes(outputs).iterator();
+    return new AbstractIterator<>() {
+      private int entryIndex;
+
+      @Override
+      protected @Nullable Move computeNext() {
+        while (sourceEntries.hasNext()) {
+          IndexEntry source = sourceEntries.next();
+          if (copiedEntries.get(entryIndex++)) {
+            return new Move(source, targets.next().pointer());
+          }
+        }
+        return endOfData();
+      }
+    };
+  }
+
+  private static void checkInterrupt() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException("the store is closing");
+    }
   }
 
   private void writeBatch(WriteBatch batch, List<Move> moves) throws RocksDBException {

@@ -3,6 +3,7 @@ package io.curie.storage;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.google.common.collect.AbstractIterator;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.io.IOException;
@@ -11,9 +12,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of values, to which rows of RocksDB point. Thread-safe.
@@ -105,7 +105,8 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
     return ByteBuffer.wrap(readRange(pointer.offset(), pointer.length()));
   }
 
-  List<IndexEntry> readIndex() {
+  /** Returns entries that are decoded during each iteration, since there may be a million. */
+  Iterable<IndexEntry> readIndex() {
     long trailerOffset = sizeBytes - TRAILER_BYTES;
     ByteBuffer trailer = ByteBuffer.wrap(readRange(trailerOffset, TRAILER_BYTES));
     int length = trailer.getInt();
@@ -114,15 +115,23 @@ record ValueFile(long number, Path path, FileChannel channel, long sizeBytes) {
     byte[] index = readRange(trailerOffset - length, length);
     checkIntact(
         trailer.getInt() == computeChecksum(NO_KEY, index, 0, length), trailerOffset - length);
-    List<IndexEntry> entries = new ArrayList<>();
-    int offset = 0;
-    for (var reader = new ByteReader(index); reader.hasRemaining(); ) {
-      entries.add(
-          new IndexEntry(
-              reader.readBytes(), new ValuePointer(number, offset, reader.readVarInt())));
-      offset += entries.getLast().pointer().length();
-    }
-    return entries;
+    return () ->
+        new AbstractIterator<>() {
+          private final ByteReader reader = new ByteReader(index);
+          private int offset;
+
+          @Override
+          protected @Nullable IndexEntry computeNext() {
+            if (!reader.hasRemaining()) {
+              return endOfData();
+            }
+            var entry =
+                new IndexEntry(
+                    reader.readBytes(), new ValuePointer(number, offset, reader.readVarInt()));
+            offset += entry.pointer().length();
+            return entry;
+          }
+        };
   }
 
   void delete() throws IOException {

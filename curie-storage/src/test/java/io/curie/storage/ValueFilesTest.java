@@ -295,6 +295,10 @@ final class ValueFilesTest {
               database, families, families.getLast(), files, new WritePacer(System.nanoTime()));
       assertThatThrownBy(() -> collector.purge(List.of(0), List.of(), key -> key))
           .isInstanceOf(RocksDBException.class);
+      // Closing the store interrupts a purge, whose scan may take minutes.
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> collector.purge(List.of(0), List.of(), key -> key))
+          .isInstanceOf(InterruptedException.class);
       families.forEach(ColumnFamilyHandle::close);
     }
 
