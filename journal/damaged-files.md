@@ -16,7 +16,7 @@ log blocks read as zeros, so by the code the same outage during a start would ha
 3. Until then the shard waits. If its files open, it starts on them after 10 s instead, and keeps its marker.
 4. Such a damaged shard leaves leaderships and snapshots to sound voters. Its node exits once no group needs it, so that the next start can quarantine it. Of two damaged nodes, the lower id goes first.
 
-The 10 s decide only whether an outage costs a refill, never whether data survives. A shard answers no refill query while it asks, and its empty successor reports no replica until that is
+The 10 s decide only whether an outage costs a refill, never whether data survives. A shard reports no complete replica while it asks, and its empty successor reports no replica until that is
 refilled. Of two members of a three-voter group, at most one can therefore get a yes, however their starts interleave. The files are read once more after the peers' answer, so the last node to
 notice the end of a shared outage keeps its files too.
 
@@ -37,8 +37,18 @@ None of the rejected options was built.
 | Ask the coordinator | Its view lags, so it can say yes to two nodes, and it may itself lack a majority. |
 | Ask each peer's shard for its replicas | Chosen. It costs two message types, which only a damaged shard causes. |
 | Wait before any shard starts | Two nodes with different damaged shards would wait for each other forever. The intact shards therefore start first. |
-| Wait also if the files open | Two nodes with one corrupt block each would wait forever. Running, they refill each other in turn. A node may halt at that block again. If the marker came from an inconsistent index, the node serves that index as it did before it noticed. |
+| Wait also if the files open | Two nodes with one corrupt block each would wait forever. Running, they refill each other in turn. A node may halt at that block again. If the marker came from an inconsistent index, the shard [builds its indexes again](bugs/damaged-shard-serves-wrong-index.md). |
 | Count only confirmed peers | Two unconfirmed peers need the third replica's abstention, so all three would wait. |
+
+## Replacing only the store
+
+Rule 2 needs both peers, because an empty shard has forgotten its votes. But the votes are in the log and in the metadata table, and a bad block is nearly always elsewhere. So if a damaged shard halts again, or
+its store does not open, it opens that one table read-only, and writes its Raft states, layout and catalog to a new store, with each replica marked as having no state. The log stays in place, so the files keep their identity and lineage.
+
+No vote or entry is lost, so safety depends on no peer. To lose no data either, the shard requires for each group a running, undamaged voter whose log reaches the checkpoint's applied index. It passes later entries on itself.
+The old store is quarantined with a copy of the log, so a salvage can read it. This is not done at the first halt, because a damaged shard keeps all partitions available, whereas these wait for their snapshots.
+
+If the manifest, the metadata table or an owner file is lost, the checkpoint's votes and log ends are lost too. The shard then equals an empty disk: it may have acknowledged a write that only the absent peer holds, and no running node can tell. It must not vote before its refill.
 
 ## Bad sectors in the log
 

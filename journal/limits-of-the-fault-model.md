@@ -26,7 +26,7 @@ An image from the last second before B crashed is never noticed. B's disk then e
 
 **Argument.** Contents, inodes and times equal those of a node that crashed when the copy was taken, and then had its `chmod -R`.
 
-**Check.** It holds: the only trace was the change time, which `chmod` overwrites. But such a restore needs no reboot, nor does the rollback of a data volume, so `after_reboot` misses both. That is the reason for `start_unconfirmed: always`.
+**Check.** It holds: the only trace was the change time, which `chmod` overwrites. But such a restore needs no reboot, nor does the rollback of a data volume, so `after_reboot` misses both. That is the reason for `start_unconfirmed: always`. A node now [distrusts both histories](bugs/chmod-hides-restore-in-place.md), so only the volume remains.
 
 ## A version from the second after a site's image
 
@@ -47,6 +47,11 @@ carries the write's version in `Curie-After`, because the gateway then knows tha
 
 **Check.** It holds for the keys of such entries after a restart. It is no proof for other keys, or for a pending admission, whose deltas and epoch are already on a majority. Serving those needs a second read path that merges staged deltas,
 with no postings for queries; see [the options](bugs/full-disks-stop-reads.md). That was not built. Two of three replicas can store nothing in this state, so it is a lost majority, and the refusal gives no wrong answer.
+
+## A site says `purged` before a concurrent write arrives
+
+**Argument.** During a split, a site has the same inputs whether or not another one accepts a write to the erased key. It could only withhold `purged` until all sites have answered, and that is what `curie erase` does.
+A site's own state describes its own files at that time, and the arrival starts another purge. This argument has had no independent check yet.
 
 ## A caller's idempotency key cannot fail over
 

@@ -83,7 +83,11 @@ abstract class ChildNodeFixture {
 
   /** Starts the peer of the last {@link #stopPeer} again. */
   void restartPeer() throws IOException {
-    peers.add(Server.start(cluster.nodes().get(peers.size() + 1).config()));
+    startPeer(peers.size() + 1);
+  }
+
+  void startPeer(int node) throws IOException {
+    peers.add(Server.start(cluster.nodes().get(node).config()));
   }
 
   Path getLogFile() {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disk errors that halt the JVM, or stop its writes. */
 @EnabledOnOs(OS.LINUX)
@@ -72,11 +74,7 @@ final class FatalErrorTest extends ChildNodeFixture {
     waitUntil(
         "two checkpoints have records", () -> writeRecord() == 200 && listRecordFiles().size() > 1);
     killNode();
-    for (Path file : listRecordFiles()) {
-      try (FileChannel channel = FileChannel.open(file, WRITE)) {
-        channel.write(ByteBuffer.allocate(64), VALUE_BYTES / 2);
-      }
-    }
+    corruptRecordFiles();
 
     startNode();
     waitUntil(
@@ -118,11 +116,7 @@ final class FatalErrorTest extends ChildNodeFixture {
   @Test
   void nodeThatHaltsAgainIsRefilledByItsOnlyPeer() throws Exception {
     stopWithRecordsAndOnePeer();
-    for (Path file : listRecordFiles()) {
-      try (FileChannel channel = FileChannel.open(file, WRITE)) {
-        channel.write(ByteBuffer.allocate(64), VALUE_BYTES / 2);
-      }
-    }
+    corruptRecordFiles();
 
     for (int haltCount = 0; haltCount < 2; haltCount++) {
       startNode();
@@ -183,6 +177,35 @@ final class FatalErrorTest extends ChildNodeFixture {
           () -> !process.isAlive() || send("POST", indexPath + "/query", query) == 200);
     }
     assertThat(process.isAlive()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a bad block halts the process, not only the replica that needs it")
+  void damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock() throws Exception {
+    stopPeer();
+    waitUntil(
+        "two checkpoints have records", () -> writeRecord() == 200 && listRecordFiles().size() > 1);
+    killNode();
+    stopPeer();
+    corruptRecordFiles();
+    startPeer(2);
+    for (int haltCount = 0; haltCount < 2; haltCount++) {
+      startNode();
+      process.waitFor(Duration.ofSeconds(40));
+      killNode();
+    }
+
+    startNode();
+
+    assertThat(process.waitFor(Duration.ofSeconds(120))).as("whether the node halts").isFalse();
+  }
+
+  private void corruptRecordFiles() throws IOException {
+    for (Path file : listRecordFiles()) {
+      try (FileChannel channel = FileChannel.open(file, WRITE)) {
+        channel.write(ByteBuffer.allocate(64), VALUE_BYTES / 2);
+      }
+    }
   }
 
   private void stopWithRecordsAndOnePeer() throws Exception {

@@ -1,0 +1,10 @@
+# A bad block kept a site down while a second node was away
+
+- **Found by** a developer's review, and reproduced with a node in its own process.
+- **Symptom:** With one peer down, a damaged shard halted at each request for its bad block. A shard whose store lacked a file did not start at all. The remaining peer had every record, but no majority.
+- **Cause:** The only repair was to start empty. That gives up the votes, so it needs both peers.
+- **Fix:** After a second halt, or if the store does not open, the shard reads only the metadata table, and [replaces the store](../damaged-files.md#replacing-only-the-store) by one with its votes and logs. To Raft, its replicas then lag and need a snapshot. A replica without a state also offers its entries to a candidate, which could otherwise never get its vote.
+- **Rejected:** Failing one replica in the running process. A failed read leaves half of a command in the indexes that all partitions share, and RocksDB refuses all writes after a failed compaction. A replica that stores entries without applying them needs a log without a bound.
+- **Cost:** Each partition waits for its refill. The node copies its log once, and keeps the old store on the disk.
+- **Open:** If the only running peer lacks applied entries, or is damaged too, the store is still needed, and the node halts whenever the block is read (`FatalErrorTest.damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock`).
+- **Tests:** `FatalErrorTest.nodeThatHaltsAgainIsRefilledByItsOnlyPeer`, `nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer`, `GroupHostTest.replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer`.
