@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
  * The {@link ShardState} among the {@link StoreTable#METADATA} rows of a store that is not open.
  */
 public final class StoredCheckpoint {
-  /** The first key bytes of the rows that hold votes, logs, the layout and the catalog. */
+  /**
+   * The first key bytes of the rows that hold the layout, pending purges, votes, logs and the
+   * catalog.
+   */
   public static final List<byte[]> KEY_PREFIXES =
-      List.of(new byte[] {'c'}, ShardState.KEY, new byte[] {'k'});
+      List.of(new byte[] {'c'}, new byte[] {'e'}, ShardState.KEY, new byte[] {'k'});
 
   private final List<Map.Entry<byte[], byte[]>> otherRows = new ArrayList<>();
   private @Nullable Saved saved;

@@ -115,6 +115,7 @@ final class ShardOpener {
     try {
       return runFileTask(
           () -> {
+            directory.finishStoreReplacement();
             // A shard that the peers need runs on all but its bad blocks.
             checkDamageMarkers(/* mayRunDamaged= */ isNeeded);
             return ShardStorage.open(directory, rocks, executor);

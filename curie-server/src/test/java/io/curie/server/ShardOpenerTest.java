@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -197,6 +198,26 @@ final class ShardOpenerTest {
     assertThat(opener.tryOpen(LONG_OUTAGE, /* canRefill= */ false)).isNull();
     assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ true)).isNull();
     assertThat(listFiles(root, "corrupt-shard0-*")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedReplacementOfTheStoreIsUndoneOrCompleted(boolean isOldStoreMoved)
+      throws IOException {
+    directory.recordFailure(new StoreCorruptedException("block checksum mismatch", null));
+    Path nextPath = directory.createNextStorePath();
+    byte[] nextValue = {2};
+    try (var store = rocks.openStore(nextPath, _ -> {})) {
+      store.putAndWait(StoreTable.METADATA, List.of(Map.entry(KEY, nextValue)));
+    }
+    if (isOldStoreMoved) {
+      Files.move(directory.getStorePath(), root.resolve("moved"));
+    }
+
+    assertThat(readRow(RETRY_TIMEOUT, /* canRefill= */ false))
+        .isEqualTo(isOldStoreMoved ? nextValue : KEY);
+    assertThat(directory.hasDamageMarker()).isEqualTo(!isOldStoreMoved);
+    assertThat(nextPath).doesNotExist();
   }
 
   @Test
