@@ -1,5 +1,7 @@
 package io.curie.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -217,7 +219,7 @@ final class ValueCollector {
   /** Samples equally spaced bytes, so that an entry counts by its size. */
   private boolean hasExcessGarbage(ValueFile file) {
     Iterable<IndexEntry> entries = readIndex(file);
-    ValuePointer last = Iterables.getLast(entries).pointer();
+    ValuePointer last = requireNonNull(Iterables.getLast(entries)).pointer();
     double spacing = (double) (last.offset() + last.length()) / SAMPLES_PER_FILE;
     double phase = random.nextDouble();
     int garbageCount = 0;
