@@ -5,4 +5,4 @@
 - **Cause:** A waiting shard answered no query, and a running one reported only logs without gaps.
 - **Fix:** Both report their runs of consecutive entries. A shard replaces its bad sectors once each lost run lies within a peer's run. Sectors with the same entry on both nodes still wait, because only the disks can return it.
 - **Cost:** One more message type. Each attempt reads the store's metadata table.
-- **Test:** `GroupHostTest.twoLogsCoverEachOthersGapsOnlyIfThoseHoldDifferentEntries`.
+- **Test:** `PeerCoverageTest.twoLogsCoverEachOthersGapsOnlyIfThoseHoldDifferentEntries`.

@@ -7,4 +7,4 @@
 - **Rejected:** Failing one replica in the running process. A failed read leaves half of a command in the indexes that all partitions share, and RocksDB refuses all writes after a failed compaction. A replica that stores entries without applying them needs a log without a bound.
 - **Cost:** Each partition waits for its refill. The node copies its log once, and keeps the old store on the disk.
 - **Open:** If the only running peer lacks applied entries, or is damaged too, the store is still needed, and the node halts whenever the block is read (`FatalErrorTest.damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock`).
-- **Tests:** `FatalErrorTest.nodeThatHaltsAgainIsRefilledByItsOnlyPeer`, `nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer`, `GroupHostTest.replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer`.
+- **Tests:** `FatalErrorTest.nodeThatHaltsAgainIsRefilledByItsOnlyPeer`, `nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer`, `PeerCoverageTest.replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer`.

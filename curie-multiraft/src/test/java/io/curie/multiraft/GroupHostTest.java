@@ -1,19 +1,14 @@
 package io.curie.multiraft;
 
-import static io.curie.storage.StoreTable.METADATA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.TestCluster.Outcome;
 import io.curie.multiraft.TestNode.DiskImage;
-import io.curie.storage.MemoryStorage;
-import io.curie.storage.Store;
-import io.curie.storage.StoreCursor;
 import io.curie.storage.wal.MemoryDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -589,97 +584,6 @@ final class GroupHostTest {
     third.start();
 
     cluster.runUntil(5_000, () -> cluster.findLeader(GROUP) == third);
-  }
-
-  @Test
-  void gapInTheLogIsCoveredOnlyByAPeerThatHasItsEntries() {
-    writeCommands(5);
-    cluster.setIsolated(third.id, true);
-    writeCommands(1);
-    long command = cluster.commandCount;
-    writeCommands(1);
-    assertThat(previewGaps(first).areCoveredBy(List.of())).isTrue();
-    MemoryDisk intactDisk = first.disk;
-    first.disk = intactDisk.copy();
-    assertThat(first.corruptCommand(command)).isTrue();
-
-    LogGaps gaps = previewGaps(first);
-
-    assertThat(gaps.areCoveredBy(third.host.listLogRuns())).isFalse();
-    assertThat(gaps.areCoveredBy(second.host.listLogRuns())).isTrue();
-    first.disk = intactDisk;
-    cluster.setIsolated(third.id, false);
-  }
-
-  @Test
-  void twoLogsCoverEachOthersGapsOnlyIfThoseHoldDifferentEntries() {
-    cluster.setIsolated(third.id, true);
-    writeCommands(2);
-    long firstCommand = cluster.commandCount;
-    for (int count = 0; count < 6; count++) {
-      writeCommands(1);
-    }
-    long secondCommand = cluster.commandCount;
-    writeCommands(1);
-    List.of(first, second).forEach(node -> node.crash(/* mayGarble= */ false));
-    assertThat(first.corruptCommand(firstCommand)).isTrue();
-    assertThat(second.corruptCommand(secondCommand)).isTrue();
-    LogGaps firstGaps = previewGaps(first);
-    LogGaps secondGaps = previewGaps(second);
-
-    assertThat(firstGaps.areCoveredBy(third.host.listLogRuns())).isFalse();
-    assertThat(secondGaps.areCoveredBy(third.host.listLogRuns())).isFalse();
-    assertThat(firstGaps.areCoveredBy(secondGaps.listHeldRuns())).isTrue();
-    assertThat(secondGaps.areCoveredBy(firstGaps.listHeldRuns())).isTrue();
-    MemoryDisk secondDisk = second.disk;
-    second.disk = secondDisk.copy();
-    assertThat(second.corruptCommand(firstCommand)).isTrue();
-    assertThat(firstGaps.areCoveredBy(previewGaps(second).listHeldRuns())).isFalse();
-    assertThat(previewGaps(second).areCoveredBy(firstGaps.listHeldRuns())).isFalse();
-    second.disk = secondDisk;
-
-    first.start();
-    assertThat(secondGaps.areCoveredBy(first.host.listLogRuns())).isTrue();
-    assertThat(firstGaps.areCoveredBy(first.host.listLogRuns())).isFalse();
-    second.start();
-    cluster.setIsolated(third.id, false);
-  }
-
-  @Test
-  void replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer() {
-    first.runNow(() -> first.host.requestCheckpoint(() -> {}));
-    cluster.runFor(500);
-    cluster.setIsolated(third.id, true);
-    writeCommands(3);
-    second.crash();
-    first.crash(/* mayGarble= */ false);
-    StoredCheckpoint checkpoint = readCheckpoint(first);
-    assertThat(checkpoint.isCoveredBy(List.of())).isFalse();
-    assertThat(checkpoint.isCoveredBy(third.host.listLogRuns())).isTrue();
-
-    first.storage = new MemoryStorage();
-    first.storage.openStore(Runnable::run).putAndWait(METADATA, checkpoint.discardStates());
-    first.start();
-    cluster.setIsolated(third.id, false);
-
-    cluster.runUntil(5_000, () -> cluster.findLeader(GROUP) == third);
-    writeCommands(1);
-    second.start();
-  }
-
-  private static LogGaps previewGaps(TestNode node) {
-    return LogGaps.previewGaps(node.disk.copy(), readCheckpoint(node));
-  }
-
-  private static StoredCheckpoint readCheckpoint(TestNode node) {
-    Store store = node.storage.copy().openStore(Runnable::run);
-    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
-    try (StoreCursor cursor = store.openPrefixCursor(METADATA, ShardState.KEY)) {
-      while (cursor.next()) {
-        rows.add(Map.entry(cursor.getKey(), cursor.getValue()));
-      }
-    }
-    return new StoredCheckpoint(rows);
   }
 
   @Test
