@@ -9,7 +9,6 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
-import io.curie.shard.Shard;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
@@ -27,7 +26,7 @@ final class DamagedNodeTest {
     sites.update(0, "first", Update.builder().set("status", "open"));
     sites.runSeconds(5);
     operator.getNode(2).crash();
-    operator.getNode(1).runOnShard(Shard::markDamaged);
+    operator.getNode(1).runOnShard(shard -> shard.markDamaged(/* hasInconsistentIndex= */ false));
     sites.runSeconds(5);
     sites.update(0, "second", Update.builder().set("status", "open"));
     Runnable passEntries =
@@ -50,7 +49,7 @@ final class DamagedNodeTest {
     for (int index = 0; index < 600; index++) {
       sites.update(0, "case-" + index, Update.builder().set("area", "x".repeat(100) + index));
     }
-    operator.getNode(1).runOnShard(Shard::markDamaged);
+    operator.getNode(1).runOnShard(shard -> shard.markDamaged(/* hasInconsistentIndex= */ false));
     sites.runSeconds(5);
     int soundCount = countPostingBlocks(0);
     int damagedCount = countPostingBlocks(1);

@@ -7,7 +7,6 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
-import io.curie.shard.Shard;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
@@ -131,7 +130,7 @@ final class ScrubTest {
   @ParameterizedTest
   @EnumSource(names = {"RECORDS", "POSTING_BLOCKS"})
   void damagedShardIsNotRead(StoreTable table) {
-    operator.getNode(1).runOnShard(Shard::markDamaged);
+    operator.getNode(1).runOnShard(shard -> shard.markDamaged(/* hasInconsistentIndex= */ false));
     sites.runSeconds(1);
 
     if (table == StoreTable.RECORDS) {
