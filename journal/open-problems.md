@@ -48,8 +48,8 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Disks, memory and replication
 
-- A damaged shard still halts if a write, a request or a compaction needs its bad block, and one whose store does not open votes only after its refill. Two nodes with lasting bad log sectors wait for each other if the third lacks those entries. A damaged shard of a one-node site never collects garbage.
-- One load under faults ended with two disks of 900 MiB full for over 3 minutes; the cause is unknown.
+- A bad block halts the whole process, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) keeps halting. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. A failed read ends the scan of `KeyFilter` until the restart, which only slows reads of absent keys.
+- One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
 - A catch-up that is kept for a lost source can keep a relay running, and delay a purge on a shard that leads nothing.
 - A revert's plan excludes the other long reads of a small shard.
