@@ -68,6 +68,12 @@ final class CanonicalNumbers {
     return numbers.output.toByteArray();
   }
 
+  /** Returns the shortest spelling of the nearest double, or {@code number} if none is near. */
+  static BigDecimal roundToDouble(BigDecimal number) {
+    double rounded = number.doubleValue();
+    return Double.isFinite(rounded) ? BigDecimal.valueOf(rounded) : number;
+  }
+
   private void rewriteValue(int tag) {
     switch (tag) {
       case ValueCodec.NUMBER -> rewriteNumber();
@@ -107,8 +113,8 @@ final class CanonicalNumbers {
       return;
     }
     BigDecimal number = new Value.NumberValue(text).toBigDecimal();
-    if (mayBeRounded && Double.isFinite(number.doubleValue())) {
-      number = BigDecimal.valueOf(number.doubleValue());
+    if (mayBeRounded) {
+      number = roundToDouble(number);
     }
     number = number.stripTrailingZeros();
     String canonical =

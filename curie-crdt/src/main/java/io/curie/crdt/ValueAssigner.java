@@ -37,6 +37,7 @@ final class ValueAssigner {
   private final Baseline baseline;
   private final EntryReader reader;
   private final DeltaBuilder delta;
+  private final RoundedInputs roundedInputs;
   private final boolean followsRead;
   private final boolean isLegacy;
   private final NavigableSet<byte[]> setPaths = new TreeSet<>(Arrays::compareUnsigned);
@@ -48,6 +49,7 @@ final class ValueAssigner {
     this.baseline = baseline;
     this.reader = reader;
     this.delta = delta;
+    roundedInputs = new RoundedInputs(baseline, delta.getRules());
     this.followsRead = followsRead;
     isLegacy = delta.getRules().isLegacy();
   }
@@ -177,9 +179,11 @@ final class ValueAssigner {
       return;
     }
     switch (chooseKind(path, input, kinds)) {
-      case EntryKey.ELEMENT -> assignElements(path, value);
+      case EntryKey.ELEMENT -> assignElements(path, roundedInputs.restoreElements(path, value));
       case EntryKey.COUNTER -> {
-        if (isConflictChoice(path, toInteger(input))) {
+        if (!kinds.isEmpty() && roundedInputs.isUnchangedCounter(path, toInteger(input))) {
+          return;
+        } else if (isConflictChoice(path, toInteger(input))) {
           replaceValue(path, TypedValue.plain(value), Rewrite.ALL);
         } else {
           addDifference(path, toInteger(input), kinds.isEmpty());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,19 @@ final class FormBlankTest {
     site.save(builder().form(Map.of("onset", Value.NULL)), site.getContext());
 
     assertThat(site.read().fields().get(FieldPath.of("onset"))).isEqualTo(Value.NULL);
+  }
+
+  @Test
+  void nearestDoubleOfAReadNumberWritesNothing() {
+    var exact = new BigInteger("12345678901234567890");
+    var rounded = new BigInteger("12345678901234567000");
+    var site = new Replica(0);
+    site.update(
+        builder().set("id", exact).add("samples", exact).increment("cells", (1L << 53) + 1));
+    Map<String, Object> form =
+        Map.of("id", rounded, "samples", List.of(rounded), "cells", 1L << 53);
+
+    assertThat(site.save(builder().form(form), site.getContext()).isEmpty()).isTrue();
   }
 
   private static Value createGroup(Value code, Value taken, String temperature) {
