@@ -151,6 +151,10 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
         .count();
   }
 
+  boolean hasDifferentDigests(String table, List<Site> sites) {
+    return !sites.isEmpty() && countDifferingPartitions(table, sites) > 0;
+  }
+
   private boolean hasDifferentDigests(String table, int partition, List<Site> sites) {
     return sites.stream()
             .map(site -> getResult(site).path("partition_digests").path(partition))

@@ -68,13 +68,16 @@ public final class Verifier {
 
   /**
    * Repeats the check until it finds no difference or the timeout ends; returns the last report.
+   * Only the check after the timeout scans partitions with unequal hashes. While a site lags, those
+   * are all of them.
    */
   public Report verifyUntilConsistent(Duration timeout) throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
+      boolean isLast = System.nanoTime() - deadlineNanos >= 0;
       try {
-        Report report = verifyOnce();
-        if (report.isConsistent() || System.nanoTime() - deadlineNanos >= 0) {
+        Report report = runCheck(/* namesKeys= */ isLast);
+        if (report.isConsistent() || isLast) {
           return report;
         }
       } catch (ApiException e) {
@@ -87,6 +90,10 @@ public final class Verifier {
   }
 
   public Report verifyOnce() throws IOException {
+    return runCheck(/* namesKeys= */ true);
+  }
+
+  private Report runCheck(boolean namesKeys) throws IOException {
     List<Map<String, TableDefinition>> catalogs = new ArrayList<>();
     SortedSet<String> tables = new TreeSet<>(selectedTables);
     for (Site site : sites) {
@@ -130,7 +137,11 @@ public final class Verifier {
           differences.add(new Difference(table, null, sites.get(site).name() + " " + fault));
         }
       }
-      if (method == Method.NODE_DIGESTS && nodeReports != null) {
+      if (!namesKeys
+          && nodeReports != null
+          && nodeReports.hasDifferentDigests(table, agreeingSites)) {
+        nodeReports.compareDigests(table, agreeingSites, differences::add);
+      } else if (method == Method.NODE_DIGESTS && nodeReports != null) {
         recordCount += nodeReports.compareTable(table, agreeingSites, differences::add);
       } else {
         int differenceCount = differences.size();

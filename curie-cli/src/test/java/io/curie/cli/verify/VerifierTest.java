@@ -11,9 +11,11 @@ import io.curie.cli.api.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Plants faults in a mock site, because a real one does not have them. */
 final class VerifierTest {
   private final List<HttpServer> servers = new ArrayList<>();
+  private final AtomicInteger scanCount = new AtomicInteger();
   private String replicaReport = "{}";
   private Map<String, ?> tableDefinition = Map.of("name", "cases");
 
@@ -125,6 +128,24 @@ final class VerifierTest {
     assertThat(report.differences()).singleElement().asString().contains("partition 0 differ");
   }
 
+  /**
+   * A scan of all records of a lagging site can last far longer than the site needs to catch up.
+   */
+  @Test
+  void waitScansOnlyAfterItsTimeout() throws IOException {
+    replicaReport = "{\"partition_digests\": [{\"cases\": {\"digest\": \"1\"}}]}";
+    Verifier.Site first = startSite("a=x", "a=x", 0);
+    replicaReport = replicaReport.replace('1', '2');
+    List<Verifier.Site> sites = List.of(first, startSite("a=y", "a=y", 0));
+
+    Report report =
+        new Verifier(sites, List.of(), Verifier.Method.NODE_DIGESTS)
+            .verifyUntilConsistent(Duration.ofSeconds(2));
+
+    assertThat(report.differences()).map(Difference::key).containsExactly("a");
+    assertThat(scanCount).hasValue(sites.size());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"_system", "dropped", "_history.dropped", "_floors"})
   void reportsATableThatNoSiteLists(String table) throws IOException {
@@ -189,6 +210,9 @@ final class VerifierTest {
     server.createContext(
         "/",
         exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith("/records")) {
+            scanCount.incrementAndGet();
+          }
           Object response = createResponse(exchange, report, table, records, postings, countError);
           byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);
