@@ -21,12 +21,23 @@ public final class Scheduler {
   /** The longest time for which due timers postpone a task of {@link #scheduleAfterOutput}. */
   private static final long MAX_YIELD_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** A round trip takes about three batches, and a peer is suspected after 400 ms of silence. */
+  private static final long LONG_BATCH_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Bounds the weight of one batch, since a pause of the process is no congestion. */
+  private static final long MAX_COUNTED_BATCH_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long CONGESTED_NANOS = Duration.ofMillis(600).toNanos();
+
   private final Clock clock;
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Queue<Timer> afterOutputTimers = new PriorityQueue<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long timerCount;
   private long idleNanos;
+
+  /** The recent time in long batches, less all other time. */
+  private long longBatchExcessNanos;
 
   public Scheduler(Clock clock) {
     this.clock = clock;
@@ -35,6 +46,24 @@ public final class Scheduler {
   /** Records that the host has waited for events for {@code durationNanos}. */
   public void recordIdleTime(long durationNanos) {
     idleNanos += durationNanos;
+    addLongBatchExcess(-durationNanos);
+  }
+
+  /** Records that a batch of events and its tasks have taken {@code durationNanos}. */
+  public void recordBatch(long durationNanos) {
+    addLongBatchExcess(
+        durationNanos > LONG_BATCH_NANOS
+            ? Math.min(durationNanos, MAX_COUNTED_BATCH_NANOS)
+            : -durationNanos);
+  }
+
+  private void addLongBatchExcess(long changeNanos) {
+    longBatchExcessNanos = Math.clamp(longBatchExcessNanos + changeNanos, 0, CONGESTED_NANOS);
+  }
+
+  /** Returns whether batches are persistently so long that the timeouts of peers may expire. */
+  public boolean isCongested() {
+    return longBatchExcessNanos > CONGESTED_NANOS - LONG_BATCH_NANOS;
   }
 
   /** Returns the sum of all {@link #recordIdleTime} calls. */

@@ -274,8 +274,11 @@ final class RelayNetwork implements Network {
       if (peer.address.site() == address.site() && ++peer.ageTickCount >= PING_PERIOD_TICK_COUNT) {
         peer.isProbed = true;
       }
+      // A congested shard would find every link slow, and add to the congestion.
+      boolean isMeasurable =
+          !host.scheduler().isCongested() || peer.silentTickCount >= MAX_SILENT_TICK_COUNT;
       if (peer.route != null
-          || (peer.isProbed && peer.idleTickCount <= MAX_PROBED_IDLE_TICK_COUNT)) {
+          || (peer.isProbed && isMeasurable && peer.idleTickCount <= MAX_PROBED_IDLE_TICK_COUNT)) {
         sendPings(peer);
       }
     }

@@ -42,6 +42,7 @@ import io.curie.shard.record.MultiGet;
 import io.curie.shard.record.WriteService;
 import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.ClientRequest;
@@ -88,7 +89,8 @@ final class RequestDispatcher {
     gets = new GetService(siteClient, localServer.records());
     feedWatcher = new FeedWatcher(siteClient, epochs);
     writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
-    queries = new QueryService(siteClient, epochs, tokens, localServer.counter());
+    var router = new TermRouter(siteClient, localServer.termDirectory().listRoutedPrefixes());
+    queries = new QueryService(siteClient, epochs, tokens, localServer.counter(), router);
     snapshots =
         new SnapshotService(
             siteClient, epochs, directory, tokens, queries, barrier.controlHandler());

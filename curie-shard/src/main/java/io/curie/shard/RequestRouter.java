@@ -44,6 +44,7 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaMonitor;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.routing.RoutedPrefixes;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
@@ -149,7 +150,10 @@ public final class RequestRouter {
             queries,
             queries.createSnapshotExecutor(snapshots, scheduler, recordExecutor),
             new SiteCounter(siteClient, epochs),
-            new TermDirectory(siteClient, epochs),
+            new TermDirectory(
+                siteClient,
+                epochs,
+                new RoutedPrefixes(environment.clock(), records.getIndexes(), checkpointRequester)),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment),
             new HistoryExecutor(environment, monitor, readBatcher, store, siteNames),
@@ -179,6 +183,7 @@ public final class RequestRouter {
   public void start(LongConsumer indexedEpochListener) {
     catalogs.start();
     replicaServer.batches().start();
+    replicaServer.termDirectory().start();
     new FirstBuildReporter(
             environment.scheduler(),
             directory,
@@ -271,6 +276,7 @@ public final class RequestRouter {
       case RequestMessage.Running running -> calls.onRunning(source, running.callIds());
       case RequestMessage.Cancel cancel ->
           cancel.callIds().forEach(callId -> callServer.onCancel(source, callId));
+      case RequestMessage.Congested _ -> calls.onCongested(source);
       case RequestMessage.Opened opened -> calls.onOpened(source, opened);
     }
   }

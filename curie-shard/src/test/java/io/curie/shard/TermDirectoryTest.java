@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lookups and counts in a site of 30 nodes, of which ten cover all partitions. */
 final class TermDirectoryTest {
@@ -64,9 +63,6 @@ final class TermDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a directory is built only by lookups, which ask all partitions meanwhile",
-      withExceptions = AssertionError.class)
   void lookupsAfterARestartOfAllNodesAskFewShards() {
     IntStream.range(0, NODE_COUNT).forEach(site::startRouters);
     site.runFor(Duration.ofSeconds(10));
@@ -75,6 +71,30 @@ final class TermDirectoryTest {
     IntStream.range(0, 10).forEach(this::findKeys);
 
     assertThat(site.callCount).isLessThanOrEqualTo(2 * 10);
+  }
+
+  @Test
+  void restoredDirectoryFindsLaterWrites() {
+    IntStream.range(0, NODE_COUNT).forEach(site::startRouters);
+    site.runFor(Duration.ofSeconds(10));
+
+    site.update("new", Update.builder().set(FIELD, "a"));
+    site.runFor(INDEX_DELAY);
+
+    assertThat(findKeys("a")).containsExactly("new");
+    assertThat(findKeys(7)).containsExactly("case7");
+  }
+
+  @Test
+  void restartScansNoDroppedIndex() {
+    site.execute(new Request.DropIndex(TABLE, INDEX), Response.Done.class);
+    site.runFor(Duration.ofSeconds(15));
+    site.termScanCount = 0;
+
+    IntStream.range(0, NODE_COUNT).forEach(site::startRouters);
+    site.runFor(Duration.ofSeconds(3));
+
+    assertThat(site.termScanCount).isZero();
   }
 
   @Test

@@ -272,6 +272,7 @@ final class ShardProcess implements Clock, Network {
       }
       deadlineNanos = startNanos + scheduler.runTasks(this::flushOutput);
       batchEndNanos = events.getNowNanos() + getBusyNanos();
+      scheduler.recordBatch(batchEndNanos - events.getNowNanos());
       deadlineNanos = Math.max(deadlineNanos, batchEndNanos);
     } catch (RuntimeException e) {
       throw new Violation("exception", address + " stopped with " + e, e);

@@ -23,7 +23,8 @@ public enum StoreTable {
   IDEMPOTENCY,
   /**
    * Small state. The first key byte names the owner: 'g' Raft groups, 'c' control plane, 'p'
-   * partitions, 'i' indexes, 'k' catalog, 'e' pending purges, 'l' spooled log entries.
+   * partitions, 'i' indexes, 'k' catalog, 'e' pending purges, 'l' spooled log entries, 'r' routed
+   * index prefixes.
    */
   METADATA
 }

@@ -24,6 +24,9 @@ public final class HealthMonitor {
 
   private static final int MAX_UNANSWERED_PROBE_COUNT = 3;
 
+  /** Overload delays epochs too, and probes between all nodes would then add to it. */
+  private static final int CONGESTED_PROBE_TICK_COUNT = 4;
+
   /** A coordinator repeats a stalled epoch more often, and its verdict then takes precedence. */
   private static final int MIN_SILENT_TICK_COUNT = 2;
 
@@ -76,6 +79,9 @@ public final class HealthMonitor {
   public void tick() {
     ticksSinceAnnouncement++;
     if (++ticksSinceNews < PROBE_START_TICK_COUNT) {
+      return;
+    }
+    if (environment.scheduler().isCongested() && ticksSinceNews % CONGESTED_PROBE_TICK_COUNT != 0) {
       return;
     }
     for (Node node : directory.getLayout().nodes()) {

@@ -17,7 +17,9 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,10 @@ public final class ChangeIndex {
 
   /** Each run adds a cursor to the listing of a catch-up's keys. */
   private static final int MAX_RUN_COUNT = 16;
+
+  private static final int MAX_COALESCED_ROW_COUNT = 4096;
+
+  private record Source(RecordKey key, int actor) {}
 
   /** The stored fields. */
   @Encoded
@@ -262,16 +268,30 @@ public final class ChangeIndex {
     }
   }
 
+  /** Writes a hot key's row once, since its partition can have most of a lagging site's backlog. */
   private void indexBacklog(VersionVector through) {
+    Map<Source, Long> lastSequences = new LinkedHashMap<>();
     deltas.forEachChange(
         indexedSequences.max(horizon),
         through,
-        (key, dot) ->
-            put(
-                key,
-                startRow(partition, key).writeInt(dot.actor()),
-                VersionVector.EMPTY.with(dot.actor(), dot.sequence())));
+        (key, dot) -> {
+          lastSequences.put(new Source(key, dot.actor()), dot.sequence());
+          if (lastSequences.size() == MAX_COALESCED_ROW_COUNT) {
+            flushRows(lastSequences);
+          }
+        });
+    flushRows(lastSequences);
     indexedSequences = indexedSequences.max(through);
+  }
+
+  private void flushRows(Map<Source, Long> lastSequences) {
+    lastSequences.forEach(
+        (source, sequence) ->
+            put(
+                source.key(),
+                startRow(partition, source.key()).writeInt(source.actor()),
+                VersionVector.EMPTY.with(source.actor(), sequence)));
+    lastSequences.clear();
   }
 
   private void put(RecordKey key, ByteWriter row, VersionVector change) {

@@ -96,6 +96,26 @@ final class ChangeIndexScanTest {
     assertThat(listKeys(null, 0)).containsExactly(createKey(1), createKey(2));
   }
 
+  @Test
+  void backlogOfAHotKeyWritesOneRow() {
+    int deltaCount = 1000;
+    var deltas = new DeltaLog(store, 0, 256, null);
+    index = new ChangeIndex(store, 0, Tuning.DEFAULT, deltas, null);
+    for (int sequence = 1; sequence <= deltaCount; sequence++) {
+      var entry = new ByteWriter().writeVarLong(1).writeVarLong(1);
+      createKey(sequence == 1 ? 1 : 2).encode(entry);
+      deltas.stage(new DeltaRun(1, sequence, List.of(entry.toByteArray())));
+    }
+    deltas.admit(createSequences(deltaCount));
+    long startCount = store.getWriteCount();
+
+    index.indexWholeBacklog();
+
+    assertThat(store.getWriteCount() - startCount).isEqualTo(2);
+    assertThat(listKeys(null, 0)).containsExactly(createKey(1), createKey(2));
+    assertThat(listKeys(null, deltaCount - 1)).containsExactly(createKey(2));
+  }
+
   /** Reopens the index after each chunk. */
   private void recordRound(int round, List<RecordKey> keys) {
     for (List<RecordKey> part : Lists.partition(keys, 64)) {

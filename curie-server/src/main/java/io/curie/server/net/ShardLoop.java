@@ -155,6 +155,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
       runGuarded(this::runFlushes);
     }
     iterationEndNanos = getMonotonicNanos();
+    scheduler.recordBatch(iterationEndNanos - iterationStartNanos);
     iterationObserver.accept(iterationEndNanos - iterationStartNanos);
     iterationStartNanos = -1;
     return super.runIo();

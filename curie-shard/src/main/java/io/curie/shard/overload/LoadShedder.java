@@ -69,7 +69,13 @@ public final class LoadShedder {
 
   /** Records the latency of a successful request whose work does not depend on its arguments. */
   public void recordLatency(long startNanos, long endNanos) {
-    if (endNanos >= intervalEndNanos) {
+    // If many requests wait and the few that succeed are late, the limit must not grow.
+    boolean needsSamples =
+        count >= MIN_COUNT_LIMIT / 2
+            && sampleCount > 0
+            && sampleCount < MIN_SAMPLE_COUNT
+            && leastLatencyNanos > TARGET_LATENCY_NANOS;
+    if (endNanos >= intervalEndNanos && !needsSamples) {
       boolean hasStandingQueue =
           sampleCount >= MIN_SAMPLE_COUNT && leastLatencyNanos > TARGET_LATENCY_NANOS;
       int nextLimit = hasStandingQueue ? Math.min(count, countLimit) * 3 / 4 : countLimit * 5 / 4;

@@ -60,12 +60,16 @@ public final class QueryService {
   private Map<String, Long> timesBySiteName = Map.of();
 
   public QueryService(
-      SiteClient siteClient, EpochService epochs, Tokens tokens, SiteCounter counter) {
+      SiteClient siteClient,
+      EpochService epochs,
+      Tokens tokens,
+      SiteCounter counter,
+      TermRouter router) {
     this.siteClient = siteClient;
     this.epochs = new QueryEpochs(siteClient, epochs);
     this.tokens = tokens;
     this.counter = counter;
-    router = new TermRouter(siteClient);
+    this.router = router;
   }
 
   private QueryService(QueryService shared, SiteClient siteClient, Tokens tokens) {

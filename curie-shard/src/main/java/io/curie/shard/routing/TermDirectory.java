@@ -20,13 +20,15 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This shard's slices of the site's terms. It subscribes to one replica of every partition: a
  * subscription scans each prefix once, and follows the source's {@link TermLog} from before the
- * scan. Only lookups start polls and scans, so an unused directory costs nothing.
+ * scan. Lookups start polls and scans, and so does a restart for the {@link RoutedPrefixes}. An
+ * unused directory costs nothing.
  */
 public final class TermDirectory {
   /** Counts since the process started. Routes name few partitions once the directory is built. */
@@ -46,6 +48,9 @@ public final class TermDirectory {
    * high enough to trigger every step can overload a large site.
    */
   private static final Duration SCAN_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Ends the scans after a restart, even if some partition has no source. */
+  private static final Duration RESTORE_TIMEOUT = Duration.ofHours(1);
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -135,6 +140,24 @@ public final class TermDirectory {
       List.copyOf(subscriptions)
           .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
       answerLookups();
+    }
+
+    /** Continues the scans of {@code prefixes}, and returns whether all of them have ended. */
+    boolean continueScans(List<IndexPrefix> prefixes) {
+      subscribe(Map.of());
+      boolean isComplete = unsubscribed.isEmpty();
+      for (Subscription subscription : List.copyOf(subscriptions)) {
+        Optional<IndexPrefix> unscanned =
+            prefixes.stream()
+                .filter(prefix -> !subscription.scannedPrefixIds.get(getPrefixId(prefix)))
+                .findFirst();
+        isComplete &= unscanned.isEmpty();
+        scanDeadlineNanos = siteClient.getDeadlineNanos(SCAN_IDLE_TIMEOUT);
+        // A finished subscription is polled too, or its source's log could expire.
+        IndexPrefix prefix = unscanned.orElse(prefixes.getFirst());
+        pollIfDue(subscription, prefix, getPrefixId(prefix), getNowNanos());
+      }
+      return isComplete;
     }
 
     void answerLookups() {
@@ -301,14 +324,47 @@ public final class TermDirectory {
 
   private final SiteClient siteClient;
   private final EpochService epochs;
+  private final RoutedPrefixes routedPrefixes;
   private @Nullable SliceSet sliceSet;
   private long lastCatchUpEpoch;
   private long routeCount;
   private long routedPartitionCount;
 
-  public TermDirectory(SiteClient siteClient, EpochService epochs) {
+  public TermDirectory(SiteClient siteClient, EpochService epochs, RoutedPrefixes routedPrefixes) {
     this.siteClient = siteClient;
     this.epochs = epochs;
+    this.routedPrefixes = routedPrefixes;
+  }
+
+  /** Starts to scan the prefixes that lookups used before the restart. */
+  public void start() {
+    restorePrefixes(siteClient.getDeadlineNanos(RESTORE_TIMEOUT));
+  }
+
+  /** Returns the prefixes that were selective when they were last looked up. */
+  public List<IndexPrefix> listRoutedPrefixes() {
+    return routedPrefixes.listPrefixes();
+  }
+
+  private void restorePrefixes(long deadlineNanos) {
+    List<IndexPrefix> prefixes = listRoutedPrefixes();
+    if (prefixes.isEmpty() || siteClient.hasPassed(deadlineNanos)) {
+      return;
+    }
+    BitSet slices = getLocalSlices();
+    if (sliceSet == null && !slices.isEmpty()) {
+      sliceSet = new SliceSet(slices);
+    }
+    if (sliceSet == null || !sliceSet.continueScans(prefixes)) {
+      siteClient.schedule(POLL_INTERVAL, () -> restorePrefixes(deadlineNanos));
+    }
+  }
+
+  private BitSet getLocalSlices() {
+    ReplicaSelector selector = siteClient.selector();
+    return selector.hasLayout()
+        ? selector.getPartitions(siteClient.environment().address())
+        : new BitSet();
   }
 
   /**
@@ -319,9 +375,7 @@ public final class TermDirectory {
     Environment environment = siteClient.environment();
     int slice = TermFilter.getSlice(request.hash(), environment.cluster().partitionCount());
     if (sliceSet == null || !sliceSet.canServe(slice)) {
-      ReplicaSelector selector = siteClient.selector();
-      BitSet slices =
-          selector.hasLayout() ? selector.getPartitions(environment.address()) : new BitSet();
+      BitSet slices = getLocalSlices();
       if (!slices.get(slice)) {
         callback.accept(new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis()));
         return;
@@ -329,6 +383,7 @@ public final class TermDirectory {
       sliceSet = new SliceSet(slices);
     }
     lastCatchUpEpoch = Math.max(lastCatchUpEpoch, request.catchUpEpoch());
+    routedPrefixes.recordUse(request.prefix());
     sliceSet.findRoute(request.prefix(), request.hash(), callback);
   }
 

@@ -9,6 +9,7 @@ import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 
@@ -27,8 +28,10 @@ public final class TermRouter {
   private final SequencedMap<IndexPrefix, Integer> scores =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  public TermRouter(SiteClient siteClient) {
+  /** {@code selectivePrefixes} are routed until a result shows otherwise. */
+  public TermRouter(SiteClient siteClient, List<IndexPrefix> selectivePrefixes) {
     this.siteClient = siteClient;
+    selectivePrefixes.forEach(prefix -> scores.put(prefix, 1));
   }
 
   /** Returns whether most recent filters with the same fixed fields had few matches. */

@@ -4,8 +4,8 @@
  *
  * <p>Terms are hashed into one slice per partition, and each replica of that partition keeps the
  * slice in its {@link io.curie.shard.routing.TermDirectory}. Directories are soft state: they are
- * filled on demand from the shards' indexes, and a partition about which a directory has no recent
- * information is always asked.
+ * filled from the shards' indexes, on demand or after a restart, and a partition about which a
+ * directory has no recent information is always asked.
  */
 @NullMarked
 package io.curie.shard.routing;

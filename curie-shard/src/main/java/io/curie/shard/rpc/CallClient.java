@@ -5,13 +5,19 @@ import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls shards of the local site, this one included. Each call runs at most once and ends with
@@ -20,6 +26,8 @@ import java.util.function.Consumer;
  * <p>A call leaves only on a channel that the server has confirmed, and a timeout closes the
  * channel. So once a server is unreachable, calls to it end with {@link ReplicaReply.NotSent},
  * which lets a gateway say for certain that a write was not applied.
+ *
+ * <p>Calls beyond a {@link CallWindow} wait here, where they delay no other message.
  *
  * <p>A call that ends without its server's reply is cancelled there within two ticks.
  */
@@ -64,10 +72,23 @@ public final class CallClient {
 
   private static final long STALL_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The time for which a call may wait for its window. */
+  private static final long MAX_QUEUE_NANOS = SiteClient.RETRY_TIMEOUT.toNanos() / 2;
+
+  private static final Failure CONGESTED =
+      new Failure(ErrorCode.OVERLOADED, "a node that the request needs is overloaded");
+
   private static final long NO_CHANNEL = 0;
+
+  /** The calls that wait for {@code window}, oldest first. They are not pending yet. */
+  private static final class CallQueue {
+    final CallWindow window = new CallWindow();
+    final Queue<PendingCall> calls = new ArrayDeque<>();
+  }
 
   private static final class Peer {
     final Address address;
+    final Map<CallWindow.Kind, CallQueue> queues = new EnumMap<>(CallWindow.Kind.class);
     long channelId = NO_CHANNEL;
     long openSeconds;
     long lastOpenNanos;
@@ -100,11 +121,16 @@ public final class CallClient {
   }
 
   private static final class PendingCall {
-    final long id;
     final Peer peer;
     final ReplicaRequest request;
     final long deadlineNanos;
     final Consumer<ReplicaReply> callback;
+
+    /** Assigned after any wait for the window, because a server ignores old ids. */
+    long id;
+
+    @Nullable CallQueue queue;
+    long queueDeadlineNanos;
     BooleanSupplier isCancelled = NEVER_CANCELLED;
     boolean isSent;
     long sentNanos;
@@ -112,12 +138,7 @@ public final class CallClient {
     int silentTickCount;
 
     PendingCall(
-        long id,
-        Peer peer,
-        ReplicaRequest request,
-        long deadlineNanos,
-        Consumer<ReplicaReply> callback) {
-      this.id = id;
+        Peer peer, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
       this.peer = peer;
       this.request = request;
       this.deadlineNanos = deadlineNanos;
@@ -132,6 +153,8 @@ public final class CallClient {
   private final Peer localPeer;
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final Set<CallQueue> waitingQueues = new LinkedHashSet<>();
+  private final Runnable dequeueTrigger;
   private long lastCallId;
   private long tickCount;
   private boolean isTickScheduled;
@@ -143,6 +166,7 @@ public final class CallClient {
     clientId = environment.random().nextLong(1L << 62);
     lastCallId = clientId;
     localPeer = new Peer(environment.address());
+    dequeueTrigger = environment.scheduler().createTrigger(this::runQueuedCalls);
   }
 
   /**
@@ -187,12 +211,69 @@ public final class CallClient {
       Consumer<ReplicaReply> callback) {
     boolean isLocal = destination.equals(localPeer.address);
     Peer peer = isLocal ? localPeer : peers.computeIfAbsent(destination, Peer::new);
-    var call = new PendingCall(++lastCallId, peer, request, deadlineNanos, callback);
+    var call = new PendingCall(peer, request, deadlineNanos, callback);
     call.isReroutable = isReroutable;
     call.isCancelled = isCancelled;
+    CallWindow.Kind kind = CallWindow.findKind(request);
+    CallQueue queue = kind == null ? null : peer.queues.computeIfAbsent(kind, _ -> new CallQueue());
+    call.queue = queue;
+    if (queue == null || (queue.calls.isEmpty() && !isWindowFull(queue))) {
+      runCall(call);
+    } else {
+      call.queueDeadlineNanos = Math.min(deadlineNanos, getNowNanos() + MAX_QUEUE_NANOS);
+      queue.calls.add(call);
+      waitingQueues.add(queue);
+    }
+  }
+
+  /** This shard's own congestion shrinks its windows too, since a call is work for both ends. */
+  private boolean isWindowFull(CallQueue queue) {
+    long nowNanos = getNowNanos();
+    if (environment.scheduler().isCongested()) {
+      queue.window.recordCongestion(nowNanos);
+    }
+    return queue.window.isFull(nowNanos);
+  }
+
+  /** Shrinks the windows of {@code source}. */
+  public void onCongested(Address source) {
+    Peer peer = peers.get(source);
+    if (peer != null) {
+      peer.queues.values().forEach(queue -> queue.window.recordCongestion(getNowNanos()));
+    }
+  }
+
+  private void runQueuedCalls() {
+    for (CallQueue queue : List.copyOf(waitingQueues)) {
+      // A callback may add a call, which must not keep this loop running.
+      for (int count = queue.calls.size(); count > 0; count--) {
+        PendingCall call = queue.calls.element();
+        if (getNowNanos() >= call.queueDeadlineNanos) {
+          queue.calls.remove().callback.accept(new ReplicaReply.Failed(CONGESTED));
+        } else if (!isWindowFull(queue)) {
+          runCall(queue.calls.remove());
+        } else if (call.peer.isSuspected) {
+          queue.calls.remove().callback.accept(new ReplicaReply.NotSent());
+        } else {
+          break;
+        }
+      }
+      if (queue.calls.isEmpty()) {
+        waitingQueues.remove(queue);
+      }
+    }
+  }
+
+  private void runCall(PendingCall call) {
+    Peer peer = call.peer;
+    ReplicaRequest request = call.request;
+    call.id = ++lastCallId;
     pendingCalls.put(call.id, call);
+    if (call.queue != null) {
+      call.queue.window.recordStart();
+    }
     scheduleTick();
-    if (isLocal) {
+    if (peer == localPeer) {
       call.isSent = true;
       localHandler.execute(
           request, () -> !pendingCalls.containsKey(call.id), reply -> complete(call.id, reply));
@@ -290,7 +371,7 @@ public final class CallClient {
   }
 
   public void onReply(RequestMessage.Reply message) {
-    PendingCall call = pendingCalls.remove(message.callId());
+    PendingCall call = removeCall(message.callId());
     if (call != null) {
       recordActivity(call.peer);
       call.peer.roundTripNanos =
@@ -310,10 +391,21 @@ public final class CallClient {
   }
 
   private void complete(long callId, ReplicaReply reply) {
-    PendingCall call = pendingCalls.remove(callId);
+    PendingCall call = removeCall(callId);
     if (call != null) {
       call.callback.accept(reply);
     }
+  }
+
+  private @Nullable PendingCall removeCall(long callId) {
+    PendingCall call = pendingCalls.remove(callId);
+    if (call != null && call.queue != null) {
+      call.queue.window.recordEnd();
+      if (!call.queue.calls.isEmpty()) {
+        dequeueTrigger.run();
+      }
+    }
+    return call;
   }
 
   private void send(PendingCall call) {
@@ -343,7 +435,7 @@ public final class CallClient {
   }
 
   private void scheduleTick() {
-    if (!isTickScheduled && !pendingCalls.isEmpty()) {
+    if (!isTickScheduled && !(pendingCalls.isEmpty() && waitingQueues.isEmpty())) {
       isTickScheduled = true;
       environment.scheduler().schedule(TICK, this::expireCalls);
     }
@@ -386,6 +478,9 @@ public final class CallClient {
     }
     expiredCalls.forEach(this::abandon);
     cancelledCalls.forEach(call -> complete(call.id, new ReplicaReply.Failed(CANCELLED)));
+    if (!waitingQueues.isEmpty()) {
+      dequeueTrigger.run(); // Windows grow with time, and queued calls expire.
+    }
     scheduleTick();
   }
 }

@@ -54,6 +54,10 @@ public final class CallServer {
   private final Map<RunningCall, Long> startNanosByCall = new LinkedHashMap<>();
 
   private final Set<RunningCall> cancelledCalls = new HashSet<>();
+
+  /** The clients that have been told of congestion in the present signal interval. */
+  private final Set<Address> signaledClients = new HashSet<>();
+
   private boolean isHeartbeatScheduled;
   private long iterationReplyBytes;
 
@@ -92,6 +96,7 @@ public final class CallServer {
     if (channel == null || channel.id() != call.channelId()) {
       confirmChannel(client, call.clientId(), /* sentNanos= */ null);
     } else if (channel.seenCallIds().add(call.callId())) {
+      signalCongestion(client);
       var runningCall = new RunningCall(client, call.callId());
       if (call.request().isWrite()
           && getNowSeconds() - call.openSeconds() > MAX_WRITE_AGE.toSeconds()) {
@@ -100,6 +105,15 @@ public final class CallServer {
       } else {
         execute(runningCall, call.request());
       }
+    }
+  }
+
+  private void signalCongestion(Address client) {
+    if (environment.scheduler().isCongested() && signaledClients.add(client)) {
+      if (signaledClients.size() == 1) {
+        environment.scheduler().schedule(CallWindow.SIGNAL_INTERVAL, signaledClients::clear);
+      }
+      environment.network().send(client, new RequestMessage.Congested());
     }
   }
 

@@ -71,4 +71,8 @@ public sealed interface RequestMessage extends Message {
   /** Answers a {@link Running} with its calls that have ended for their client. */
   @Tag(5)
   record Cancel(List<@Fixed Long> callIds) implements RequestMessage {}
+
+  /** Answers a {@link Call} to a congested server, and shrinks the {@link CallWindow}. */
+  @Tag(6)
+  record Congested() implements RequestMessage {}
 }

@@ -48,6 +48,22 @@ final class LoadShedderTest {
   }
 
   @Test
+  void fewLateSuccessesDoNotRaiseTheLimit() {
+    assertThat(measureLimit(500)).isEqualTo(LoadShedder.MIN_COUNT_LIMIT);
+    int count = 0;
+    for (int step = 0; step < 200; step++) {
+      while (admission.tryAcquire(1, isWrite)) {
+        count++;
+      }
+      nowNanos += 50 * MILLISECOND;
+      admission.release(1, isWrite);
+      count--;
+      admission.recordLatency(nowNanos - 3000 * MILLISECOND, nowNanos);
+    }
+    assertThat(count).isLessThan(LoadShedder.MIN_COUNT_LIMIT);
+  }
+
+  @Test
   void oversizedRequestExcludesAllButSmallOnes() {
     assertThat(admission.tryAcquire(10, isWrite)).isTrue();
     assertThat(admission.tryAcquire(2 * MAX_BYTES, isWrite)).isTrue();
