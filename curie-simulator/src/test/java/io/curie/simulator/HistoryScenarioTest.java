@@ -157,6 +157,70 @@ final class HistoryScenarioTest {
   }
 
   @Test
+  void abortedRestoreLeavesNoHistoryRow() {
+    startSites(2);
+    write(0, "k", JOB, Update.builder().increment("count", 1));
+    sites.awaitConvergence();
+    sites.isolate(0);
+    // The removal takes several steps, and the rows expire on two days.
+    for (int index = 0; index < 300; index++) {
+      write(0, "k", "aborted", Update.builder().set("name", MARKER));
+      if (index == 200) {
+        sites.call(0, new Request.PutTable(TABLE, null, null, 10));
+      }
+    }
+    var admin = new AdminCalls(sites.cluster);
+    Backups.Image backup = new Backups(sites.cluster, admin).createBackup(0);
+    long rowCount = countRows(1);
+    stageAndAbandonRestore(1, backup, () -> assertThat(countRows(1)).isGreaterThan(300));
+
+    assertThat(countRows(1)).isEqualTo(rowCount);
+    assertThat(sites.listRows(1, StoreTable.STREAMS)).noneMatch(row -> row.contains("aborted"));
+    assertThat(awaitHistory(1, "k")).hasSize(1);
+    sites.heal();
+    sites.awaitConvergence();
+    assertThat(awaitHistory(1, "k")).hasSize(301);
+  }
+
+  @Test
+  void rowOfAnAbortedRestoreStaysHiddenWhenAnotherWriteGetsItsDot() {
+    startSites(2);
+    write(0, "k", JOB, Update.builder().increment("count", 1));
+    sites.awaitConvergence();
+    sites.isolate(0);
+    var image = sites.cluster.copySite(0);
+    write(0, "k", JOB, Update.builder().increment("count", 10));
+    Backups.Image backup =
+        new Backups(sites.cluster, new AdminCalls(sites.cluster)).createBackup(0);
+    stageAndAbandonRestore(1, backup, () -> {});
+    sites.cluster.restoreSite(0, image);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    for (int index = 0; index < 5; index++) {
+      sites.update(0, "k", Update.builder().set("status", index));
+    }
+
+    sites.heal();
+    sites.awaitConvergence();
+
+    assertThat(awaitHistory(1, "k")).hasSize(6).isEqualTo(awaitHistory(0, "k"));
+  }
+
+  /** Sends only the partition of the key {@code k}, and waits until {@code site} has aborted. */
+  private void stageAndAbandonRestore(int site, Backups.Image backup, Runnable onStaged) {
+    var admin = new AdminCalls(sites.cluster);
+    Map<String, Object> arguments = new HashMap<>(backup.toArguments());
+    arguments.put("cluster", sites.cluster.getConfig().getFingerprint());
+    Map<String, Value> restore =
+        admin.callUntil(site, "backup.restore", arguments, result -> result.containsKey("id"));
+    int partition = Partitioner.getPartition(TABLE, "k", backup.partitions().size());
+    assertThat(backup.toChunks(AdminCalls.getMember(restore, "id").asLong(), partition))
+        .allMatch(chunk -> admin.tryWriteChunk(site, chunk));
+    sites.runSeconds(1);
+    onStaged.run();
+    sites.runSeconds(70);
+  }
+
+  @Test
   void rejoinAfterAnAbortedRestoreBringsTheHistory() {
     startSites(2);
     sites.isolate(0);
@@ -169,17 +233,7 @@ final class HistoryScenarioTest {
     sites.heal();
     sites.cluster.getNodes(0).forEach(SimulatedNode::start);
     sites.awaitConvergence();
-    Map<String, Object> arguments = new HashMap<>(backup.toArguments());
-    arguments.put("cluster", sites.cluster.getConfig().getFingerprint());
-    long restoreId =
-        AdminCalls.getMember(
-                admin.callUntil(0, "backup.restore", arguments, result -> result.containsKey("id")),
-                "id")
-            .asLong();
-    int partition = Partitioner.getPartition(TABLE, "k", backup.partitions().size());
-    assertThat(backup.toChunks(restoreId, partition))
-        .allMatch(chunk -> admin.tryWriteChunk(0, chunk));
-    sites.runSeconds(70);
+    stageAndAbandonRestore(0, backup, () -> {});
 
     backups.rejoin(0, salvage);
 
@@ -456,6 +510,34 @@ final class HistoryScenarioTest {
     for (int site = 0; site < 3; site++) {
       assertThat(awaitHistory(site, "hot")).hasSize(151);
     }
+  }
+
+  @Test
+  void restoredHistorySpreadsAfterTheLossOfTheRestoringSite() {
+    Backups.Image backup = loseOriginAfterCatchUp(/* hasUnsentWrite= */ false);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+    sites.runSeconds(20);
+    sites.isolate(0);
+    sites.cluster.wipeSite(0);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::start);
+    new Backups(sites.cluster, new AdminCalls(sites.cluster)).restore(0, backup);
+    sites.heal();
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, to) -> from.site() == 0 && to.site() == 2,
+                HistoryMessage.class,
+                1,
+                0,
+                0,
+                0));
+    assertThat(awaitHistory(1, "hot")).hasSize(151);
+
+    sites.cluster.wipeSite(0);
+
+    assertThat(awaitHistory(2, "hot")).hasSize(151);
   }
 
   /** Returns the last backup of site 0. */

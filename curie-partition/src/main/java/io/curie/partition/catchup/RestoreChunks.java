@@ -112,6 +112,11 @@ public final class RestoreChunks {
         : null;
   }
 
+  /** Returns whether {@code chunk} is a first one of version 5 or later. */
+  public static boolean hasCoverage(CatchUpMessage.RowChunk chunk) {
+    return Row.skipAll(chunk.rows()).hasRemaining();
+  }
+
   private CatchUpMessage.RowChunk createChunk(boolean isEnd) {
     RecordKey afterKey = position.lastKey();
     position =

@@ -36,6 +36,10 @@ public record HistoryGap(@Fixed int actor, long afterSequence, long lastSequence
         Math.max(left.lastSequence, right.lastSequence));
   }
 
+  public boolean covers(HistoryGap other) {
+    return other.equals(intersect(other));
+  }
+
   public boolean overlaps(HistoryGap other) {
     return actor == other.actor
         && afterSequence < other.lastSequence

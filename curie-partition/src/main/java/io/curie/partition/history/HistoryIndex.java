@@ -139,6 +139,50 @@ public record HistoryIndex(int partition) {
     return firstDay;
   }
 
+  /**
+   * Removes up to {@code limit} rows of {@code actor} after {@code afterSequence} that expire on
+   * {@code firstDay} or later. A seek counts as a row.
+   *
+   * @return the day from which to continue, or {@link #NO_DAY}
+   */
+  int removeRowsAfter(Store store, int actor, long afterSequence, int firstDay, int limit) {
+    byte[] end = StoreKeys.getPrefixEnd(startKey('d').toByteArray());
+    int day = firstDay;
+    for (int count = 0; count < limit && day < NO_DAY; count++) {
+      byte[] from = encodeDotKey(day, actor, afterSequence + 1);
+      int nextDay = NO_DAY;
+      try (StoreCursor cursor = store.openCursor(StoreTable.STREAMS, from, end, false)) {
+        while (nextDay == NO_DAY && cursor.next()) {
+          ByteReader key = readDotKey(cursor);
+          int rowDay = key.readInt();
+          var dot = new Dot(key.readInt(), key.readLong());
+          if (rowDay != day || dot.actor() != actor) {
+            nextDay = Math.max(rowDay, day + 1);
+          } else if (count++ == limit) {
+            return day;
+          } else {
+            removeRow(store, dot, new ByteReader(cursor.getValue()));
+            store.delete(StoreTable.STREAMS, cursor.getKey());
+          }
+        }
+      }
+      day = nextDay;
+    }
+    return day;
+  }
+
+  private void removeRow(Store store, Dot dot, ByteReader value) {
+    RecordKey rowKey = RecordKey.decode(value);
+    CrdtRecord row = RecordStore.read(store, partition, rowKey);
+    // A rejoin stores a write under its former key, with a new dot.
+    if (row.isEmpty() || RecordedWrite.getDot(row).equals(dot)) {
+      HistoryRows.delete(store, partition, rowKey);
+      if (value.readBoolean()) {
+        store.delete(StoreTable.STREAMS, encodeJobKey(value.readString(), rowKey));
+      }
+    }
+  }
+
   private void addExpiredJob(Store store, ExpiredJob job, Expiry added) {
     byte[] key = job.encode(startKey('e'));
     byte[] stored = store.get(StoreTable.STREAMS, key);

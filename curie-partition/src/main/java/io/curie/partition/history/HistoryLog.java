@@ -1,5 +1,6 @@
 package io.curie.partition.history;
 
+import io.curie.control.api.CatchUp;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
@@ -43,9 +44,14 @@ public final class HistoryLog implements HistoryView {
       @Nullable StagedRestore restore,
       List<@Encoded.Fixed Integer> version4Actors) {}
 
-  /** The latest restore or catch-up that has begun to stage its rows. It may have been aborted. */
+  /**
+   * The restore or catch-up that has begun to stage its rows.
+   *
+   * @param hasRemovableRows whether it is a restore of version 5 or later. An earlier release's
+   *     checkpoints keep the rows after an abort, so a replay of its log must too.
+   */
   @Encoded
-  record StagedRestore(long id, HistoryCoverage coverage) {}
+  record StagedRestore(long id, HistoryCoverage coverage, boolean hasRemovableRows) {}
 
   /** Receives the effects on the other parts of the partition. */
   public interface Listener {
@@ -66,6 +72,9 @@ public final class HistoryLog implements HistoryView {
   private final MissingHistory missing;
   private @Nullable StagedRestore restore;
   private final Set<Integer> version4Actors = new TreeSet<>();
+
+  /** By actor, the next day of {@link #removeAbortedRows}, which can repeat after a restart. */
+  private final Map<Integer, Integer> removalDaysByActor = new TreeMap<>();
 
   /** The day on which the first row expires. */
   private int firstDay = HistoryIndex.NO_DAY;
@@ -214,8 +223,34 @@ public final class HistoryLog implements HistoryView {
   }
 
   /** Notes what the restore or catch-up {@code restoreId} has brought once it is admitted. */
-  public void stageCoverage(long restoreId, HistoryCoverage coverage) {
-    restore = new StagedRestore(restoreId, coverage);
+  public void stageCoverage(long restoreId, HistoryCoverage coverage, boolean hasRemovableRows) {
+    restore = new StagedRestore(restoreId, coverage, hasRemovableRows);
+  }
+
+  /**
+   * Removes the next hidden rows of the staged restore, unless that is {@code listed}. Other writes
+   * may get their dots, so no delta may be admitted until this has returned true.
+   */
+  public boolean removeAbortedRows(@Nullable CatchUp listed, VersionVector appliedSequences) {
+    if (restore == null || (listed != null && listed.id() == restore.id())) {
+      return true;
+    }
+    VersionVector staged =
+        restore.hasRemovableRows() ? restore.coverage().sequences() : VersionVector.EMPTY;
+    for (int position = 0; position < staged.size(); position++) {
+      int actor = staged.getActor(position);
+      int day = removalDaysByActor.getOrDefault(actor, 0);
+      int nextDay =
+          index.removeRowsAfter(
+              store, actor, appliedSequences.get(actor), day, EXPIRY_STEP_ROW_COUNT);
+      removalDaysByActor.put(actor, nextDay);
+      if (nextDay != HistoryIndex.NO_DAY) {
+        return false;
+      }
+    }
+    removalDaysByActor.clear();
+    restore = null;
+    return true;
   }
 
   /**

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * restored nor salvaged. Nothing here is stored, so the next leader starts the gap again.
  *
  * <p>What is then still missing has been given up. But a site that does not know of the retirement
- * can restore it, so it is pulled once from each incarnation, after that has ended its own gap.
+ * can restore it, so it is pulled once from each incarnation, after that has ended its own gap, and
+ * again from one that has since got some of it.
  */
 final class HistoryPull {
   /** Proposes a command, and runs {@code onApplied} unless the leadership ends first. */
@@ -140,9 +141,10 @@ final class HistoryPull {
     }
     for (PeerLink link : links) {
       if (!link.isRetired() && hasAppliedGap(link) && !refusingSites.contains(link.getSite())) {
-        int actor = Objects.requireNonNull(link.getStatus()).actor();
-        if (!isDrained.test(actor)) {
-          sendRequest(link, actor);
+        StreamMessage.Status status = Objects.requireNonNull(link.getStatus());
+        boolean lacksRange = status.missingHistory().stream().anyMatch(range -> range.covers(gap));
+        if (!isDrained.test(status.actor()) || !lacksRange) {
+          sendRequest(link, status.actor());
           return;
         }
       }

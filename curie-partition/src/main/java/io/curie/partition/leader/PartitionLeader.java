@@ -146,6 +146,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
             group.getId(),
             latestEpoch.actor(),
             state.getDeltas(),
+            state.getHistory(),
             state::getRestartSequence,
             this::proposeDeltas,
             branchMatcher);

@@ -45,7 +45,7 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
       List<Integer> closedActors = Objects.requireNonNull(epoch).closedActors();
       HistoryCoverage coverage = RestoreChunks.readCoverage(chunk);
       if (coverage != null) {
-        history.stageCoverage(listed.id(), coverage);
+        history.stageCoverage(listed.id(), coverage, RestoreChunks.hasCoverage(chunk));
       }
       Row.forEachEncoded(
           chunk.rows(),
@@ -61,7 +61,8 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
       if (reader.hasRemaining()) {
         history.stageCoverage(
             listed.id(),
-            HistoryCoverage.forCatchUp(chunk.pinSequences(), JobSetCodec.decode(reader)));
+            HistoryCoverage.forCatchUp(chunk.pinSequences(), JobSetCodec.decode(reader)),
+ /* hasRemovableRows= */ false);
       }
     }
   }

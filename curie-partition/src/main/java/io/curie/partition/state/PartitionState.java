@@ -540,9 +540,13 @@ public final class PartitionState implements PartitionView {
   }
 
   private void runStages(Epoch next, int firstIndex) {
-    List<Stage> stages = PendingAdvance.listStages(next, getPins(), findAdmittedCatchUp(next));
+    List<Stage> stages = PendingAdvance.listStages(next, getPins(), getEpochNumber());
     BooleanSupplier hasBudget = rows.createPartBudget();
     VersionVector vector = getVersion();
+    if (!history.removeAbortedRows(next.catchUp(), deltas.getAppliedSequences())) {
+      pendingAdvance = new PendingAdvance(next, firstIndex, vector);
+      return;
+    }
     for (int index = firstIndex; index < stages.size(); index++) {
       Stage stage = stages.get(index);
       // An advance that admits nothing may overtake the running admission, and must not wait.
@@ -614,11 +618,6 @@ public final class PartitionState implements PartitionView {
           pin.catchUpId(),
           new PinnedState(store, partition, deltas, changes, feed.getPosition(), history));
     }
-  }
-
-  private @Nullable CatchUp findAdmittedCatchUp(Epoch next) {
-    CatchUp catchUp = next.catchUp();
-    return catchUp != null && catchUp.admittedEpoch() > getEpochNumber() ? catchUp : null;
   }
 
   private List<Pin> getPins() {

@@ -9,11 +9,10 @@ import io.curie.protocol.Encoded;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An advance to {@code next} that waits for the merge of the deltas within {@code vector}, or for
- * deferred joins.
+ * An advance to {@code next} that waits for the merge of the deltas within {@code vector}, for
+ * deferred joins, or for the removal of an aborted restore's history rows.
  *
  * @param stageIndex the first stage of {@link #listStages} that has not run
  */
@@ -50,7 +49,7 @@ record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
   }
 
   /** Depends only on the two epochs, so a pending advance can resume after a restart. */
-  static List<Stage> listStages(Epoch next, List<Pin> currentPins, @Nullable CatchUp admitted) {
+  static List<Stage> listStages(Epoch next, List<Pin> currentPins, long currentEpoch) {
     List<Pin> newPins = new ArrayList<>(next.pins());
     newPins.removeAll(currentPins);
     newPins.sort(Comparator.comparingLong(Pin::epoch));
@@ -58,9 +57,9 @@ record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
     newPins.forEach(pin -> stages.add(new Stage.TakePin(pin)));
 
     CatchUp listed = next.catchUp();
-    if (admitted != null) {
-      long index = newPins.stream().filter(pin -> pin.epoch() < admitted.admittedEpoch()).count();
-      stages.add((int) index, new Stage.AdmitCatchUp(admitted));
+    if (listed != null && listed.admittedEpoch() > currentEpoch) {
+      long index = newPins.stream().filter(pin -> pin.epoch() < listed.admittedEpoch()).count();
+      stages.add((int) index, new Stage.AdmitCatchUp(listed));
     } else if (listed == null || !listed.isAdmitted()) {
       stages.add(new Stage.StartTransfer());
     }

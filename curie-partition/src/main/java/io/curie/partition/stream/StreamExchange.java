@@ -6,6 +6,7 @@ import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryView;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.runtime.Address;
@@ -31,6 +32,7 @@ public final class StreamExchange {
   private final int partition;
   private final int localActor;
   private final DeltaLogView deltas;
+  private final HistoryView history;
   private final LongSupplier restartSequence;
   private final ObjLongConsumer<DeltaRun> stager;
   private final StatusVerifier verifier;
@@ -54,6 +56,7 @@ public final class StreamExchange {
       int partition,
       int localActor,
       DeltaLogView deltas,
+      HistoryView history,
       LongSupplier restartSequence,
       ObjLongConsumer<DeltaRun> stager,
       StatusVerifier verifier) {
@@ -64,6 +67,7 @@ public final class StreamExchange {
     this.partition = partition;
     this.localActor = localActor;
     this.deltas = deltas;
+    this.history = history;
     this.stager = stager;
     this.verifier = verifier;
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
@@ -360,7 +364,8 @@ public final class StreamExchange {
             verifier.getAdmittedEpochs(),
             link.getComparedEpochs(),
             verifier.listTips(),
-            deltas.listTipsBeyondGap()));
+            deltas.listTipsBeyondGap(),
+            history.listMissingRanges()));
   }
 
   private VersionVector getSealedEpochs() {

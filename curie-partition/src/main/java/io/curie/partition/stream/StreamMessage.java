@@ -3,6 +3,7 @@ package io.curie.partition.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryGap;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
@@ -30,6 +31,7 @@ public sealed interface StreamMessage extends Message {
    *     A new subscription id restarts the stream after {@code receivedSequences}.
    * @param comparedEpochs per actor, the last epoch up to which the sender has found the same
    *     deltas in the destination's last status
+   * @param missingHistory the ranges whose history the sender lacks
    */
   @Tag(0)
   record Status(
@@ -48,7 +50,8 @@ public sealed interface StreamMessage extends Message {
       VersionVector admittedEpochs,
       VersionVector comparedEpochs,
       List<BranchTip> tips,
-      List<BranchTip> tipsBeyondGap)
+      List<BranchTip> tipsBeyondGap,
+      List<HistoryGap> missingHistory)
       implements StreamMessage, PartitionMessage {
 
     /** Returns whether the sender awaits a catch-up for deltas before those that it receives. */
@@ -75,7 +78,8 @@ public sealed interface StreamMessage extends Message {
           admittedEpochs,
           comparedEpochs,
           tips,
-          tipsBeyondGap);
+          tipsBeyondGap,
+          missingHistory);
     }
   }
 
