@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts the nodes of a site with two shards and one record, on damaged or unreadable files. */
 @EnabledOnOs(OS.LINUX)
@@ -139,6 +140,24 @@ final class DamagedSiteTest {
 
   @Test
   void repeatedSalvageOmitsThePartitionOfACorruptBlock() throws Exception {
+    List<Integer> expectedSources = salvageWithACorruptBlock();
+
+    assertThat(expectedSources).contains(0, -1);
+    assertThat(stopForSalvage()).map(JsonNode::asInt).isEqualTo(expectedSources);
+  }
+
+  @Test
+  @ExpectedToFail("a salvage reads a replica whole or not at all")
+  void repeatedSalvageEstimatesThePartitionOfACorruptBlock() throws Exception {
+    int partition = salvageWithACorruptBlock().indexOf(-1);
+
+    JsonNode stop = awaitResponse(0, "POST", "/v1/admin/salvage.stop", "{}");
+
+    assertThat(stop.path("detached_nodes").path(0).path(partition).asInt(-1)).isZero();
+  }
+
+  /** Returns for each partition the node 0, or -1 if its read has failed. */
+  private List<Integer> salvageWithACorruptBlock() throws Exception {
     byte[] bytes = new byte[LARGE_VALUE_BYTES];
     new Random(1).nextBytes(bytes);
     String text = Base64.getEncoder().encodeToString(bytes);
@@ -157,9 +176,7 @@ final class DamagedSiteTest {
     for (int partition = 0; partition < 4; partition++) {
       expectedSources.add(readSalvagePage(partition).statusCode() == 200 ? 0 : -1);
     }
-
-    assertThat(expectedSources).contains(0, -1);
-    assertThat(stopForSalvage()).map(JsonNode::asInt).isEqualTo(expectedSources);
+    return expectedSources;
   }
 
   @Test

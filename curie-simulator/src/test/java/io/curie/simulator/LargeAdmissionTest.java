@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.records.RecordStore;
@@ -21,9 +22,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LargeAdmissionTest {
   private static final int KEY_COUNT = 3000;
+
+  /** The backlog is large enough to stream 1 MB, but the heap is too small to admit it. */
+  private static final Tuning SMALL_HEAP =
+      new Tuning(
+          32 << 10, 1 << 20, 1 << 20, 1 << 20, 64 << 10, 256, 2000, 32 << 20, Duration.ofDays(1));
 
   /** The keys are merged in descending order, and scanned in ascending order. */
   @Test
@@ -59,11 +66,7 @@ final class LargeAdmissionTest {
   })
   void salvageKeepsAnOversizedEpochOutOfTheHeap(
       int nodeCount, boolean isVisible, boolean fillsDisks) {
-    // The backlog is large enough to stream the epoch, but the heap is too small to admit it.
-    var tuning =
-        new Tuning(
-            32 << 10, 1 << 20, 1 << 20, 1 << 20, 64 << 10, 256, 2000, 32 << 20, Duration.ofDays(1));
-    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, tuning));
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, SMALL_HEAP));
     var operator = new SiteOperator(sites, 0);
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     nodes.forEach(node -> node.setSyncNanos(20_000_000));
@@ -112,7 +115,28 @@ final class LargeAdmissionTest {
     operator.execute("salvage.stop", Map.of());
 
     assertThat(stores.stream().mapToLong(Store::getBufferedBytes).sum() - startBytes)
-        .isLessThan(tuning.checkpointBytes());
+        .isLessThan(SMALL_HEAP.checkpointBytes());
+  }
+
+  @Test
+  @ExpectedToFail("only a catch-up can bring such an epoch, and no site can be its source")
+  void stagedEpochBeyondTheMemorySurvivesItsOrigin() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, SMALL_HEAP));
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    network.addFault(new LinkFault((_, _) -> true, CatchUpMessage.class, 1, 0, 0, 0));
+    Runnable resumeEpochs =
+        network.addFault(
+            new LinkFault((from, _) -> from.site() == 1, CoordinatorMessage.class, 1, 0, 0, 0));
+    for (int index = 0; index < 100; index++) {
+      sites.update(1, "case-" + index, Update.builder().set("note", "x".repeat(10_000)));
+    }
+    resumeEpochs.run();
+    sites.runSeconds(5);
+
+    sites.cluster.wipeSite(1);
+    sites.runSeconds(60);
+
+    assertThat(sites.scan(0).size()).isEqualTo(100);
   }
 
   @Test

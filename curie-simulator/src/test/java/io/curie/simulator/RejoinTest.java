@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of several salvages, rejoins, retirements and restores. */
 final class RejoinTest extends RejoinTestBase {
@@ -178,6 +179,26 @@ final class RejoinTest extends RejoinTestBase {
     backups.rejoin(2, first);
 
     assertThat(awaitCounts()).isEqualTo(Map.of("counted", 105L));
+  }
+
+  @Test
+  @ExpectedToFail("a rejoin cannot translate the dots that another rejoin gave the same writes")
+  void salvageWithARejoinMergesAfterTheEarlierSalvage() {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Backups.Salvage first = backups.createSalvage(2);
+    rebuildSites(2);
+    backups.rejoin(2, first);
+    increment(2, "counted", 20);
+    Backups.Salvage second = backups.createSalvage(2);
+    rebuildAllSites();
+
+    backups.rejoin(2, first);
+    backups.rejoin(2, second);
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 125L));
   }
 
   @ParameterizedTest(name = "isFirstMerged={0}")

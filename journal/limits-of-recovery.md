@@ -1,0 +1,37 @@
+# Limits of recovery
+
+## Problem
+
+A salvage, a rejoin or a retirement can leave acknowledged writes for repair by hand, or lose them. Such a limit is final only if two histories leave the same disks but need different results.
+Four limits have such an argument, which has not had an independent check yet. The other three can be fixed in principle, and are [known issues](../docs/known-issues.md#recovery).
+
+## Limits without a fix
+
+**Writes after a gap in a log.** The lost entry created a record, or wrote another key. A later write with `require: absent` was refused in the first history and acknowledged in the second, and the surviving bytes are the same.
+So a salvage can only [estimate](bugs/salvage-drops-writes-after-gap.md) them.
+
+**A counter that both sides of diverged nodes incremented.** The sides hold the totals 7 and 8. The sum is 10 after a common 5, and 14 after a common 1. Once the logs are truncated, both histories leave the same disks.
+A clone with its memory can fork at any write without knowing it, so only the permanent storage of every increment would tell them apart. A node that restarts from an image forks only under the
+[limit of `start_unconfirmed`](limits-of-the-fault-model.md#a-node-returns-from-a-disk-image). The rejoin lists the record.
+
+**Two salvages that differ in uncommitted writes.** The first holds an uncommitted increment, which its rejoin has merged. The second holds an equal, acknowledged one in its place. That was the client's retry, or another client's write.
+The first history needs one increment, and the second two. Only the idempotency keys differ, and the second side forgets them within 21 minutes. So the rejoin refuses the second salvage. Saving the keys could decide the salvages of those minutes, and was not built.
+
+**Staged parts of an epoch whose origin is lost.** A site has staged a write in one partition, and lacks the seal of another. The origin wrote nothing there, or wrote that write's cause, or the rest of its batch.
+The site's disks are the same, and showing the write in the last two histories breaks causality or atomicity. Such an epoch has not replicated, so the retirement purges it.
+
+## Limits that a fix could remove
+
+**A wholly staged epoch that exceeds the memory of an admission** is lost with its origin, because only a catch-up can bring it.
+A build admitted it after 10 s without a source, through the path for the [large admissions of 0.2.0](bounded-admissions.md#admissions-of-release-020). It passed `LargeAdmissionTest.stagedEpochBeyondTheMemorySurvivesItsOrigin`, and failed
+`AdmissionWindowTest.epochBeyondTheMemoryOfAllLeadersTogetherIsNeverAdmitted`. It was not kept. By the code, that path adds all keys and history rows to the write buffer in one step, so a cut after a large epoch could exhaust the heap of every replica, at each start again.
+A fix must first make those two steps incremental. A retirement must then also wait for that admission, because it cannot run after the fence.
+
+**The readable rows of a replica with a corrupt block** are not salvaged. They cannot be merged as they are, because a missing row would delete its record. They could be saved as an estimate, as could the readable files of a store that RocksDB cannot open. That was not attempted.
+
+**A salvage that holds a rejoin is refused once the cluster has the same writes from an older salvage.** The two rejoins gave those writes different dots, but the same sequences, so a translation exists. It would have to rename the floors and pruned amounts of counters too, and was not attempted.
+
+## Refuted suspicions
+
+- A restore that continues across an upgrade from 0.3.0 has the same bounds on its chunks in both releases. If a chunk were still refused, the command would fail, and could be repeated after the abort.
+- A restore does not compare the resulting records, because they differ from the backup's whenever the site has other writes. It checks each partition's digest before the last chunk, and the site's branches afterward. `BackupRoundTripTest` compares the results.
