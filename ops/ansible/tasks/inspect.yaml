@@ -1,13 +1,9 @@
 # Checks what a restart needs, and finds the state in which an earlier run has left the node.
-- name: Check that curie_directory has the node's configuration
-  ansible.builtin.assert:
-    that: (curie_directory ~ "/" ~ curie_site ~ "/node" ~ curie_node_id ~ "/curie.yaml") is file
-    quiet: true
-- name: Check that curie_command runs
-  ansible.builtin.command: {argv: ["{{ curie_command }}", --version]}
+- name: Check the node's configuration in curie_directory
+  ansible.builtin.command:
+    argv: ["{{ curie_command }}", server, --check, --config, "{{ curie_directory }}/{{ curie_site }}/node{{ curie_node_id }}/curie.yaml"]
   delegate_to: localhost
   become: false
-  run_once: true
   changed_when: false
 - name: Check that the release runs with curie_java_home
   ansible.builtin.command:

@@ -205,7 +205,7 @@ public final class ClusterInitializer {
       throws IOException {
     String siteName = template.cluster().sites().get(site).name();
     Path file = getConfigFile(directory, siteName, node.id());
-    NodeConfig config = template.withNode(site, node, file.resolveSibling("data"));
+    NodeConfig config = template.withNewNode(site, node, file.resolveSibling("data"));
     if (authority != null) {
       config = config.withTls(issueCertificate(authority, config, file, List.of()));
     }

@@ -76,6 +76,21 @@ public record NodeConfig(
         });
   }
 
+  /** Like {@link #withNode}, but drops the addresses that suit only this node's machine or site. */
+  NodeConfig withNewNode(int newSite, ClusterConfig.Node newNode, Path newDataDirectory) {
+    String host = Endpoint.parse(node.peerEndpoint()).host();
+    boolean keepsListenHost =
+        listenHost == null
+            || new Endpoint(listenHost, 0).isWildcard()
+            || host.equals(Endpoint.parse(newNode.peerEndpoint()).host());
+    return withNode(newSite, newNode, newDataDirectory)
+        .copyWith(
+            copy -> {
+              copy.listenHost = keepsListenHost ? listenHost : null;
+              copy.dialOverrides = newSite == site ? dialOverrides : List.of();
+            });
+  }
+
   public NodeConfig withCluster(ClusterConfig newCluster) {
     return copyWith(copy -> copy.cluster = newCluster);
   }
@@ -134,7 +149,7 @@ public record NodeConfig(
         copy.dataDirectory,
         copy.cluster,
         adminTokenSha256,
-        listenHost,
+        copy.listenHost,
         copy.tls,
         copy.oidc,
         copy.cacheMebibytes,
@@ -151,6 +166,7 @@ public record NodeConfig(
     ClusterConfig.Node node = node();
     Path dataDirectory = dataDirectory();
     ClusterConfig cluster = cluster();
+    @Nullable String listenHost = listenHost();
     @Nullable Tls tls = tls();
     @Nullable ProviderSettings oidc = oidc();
     int cacheMebibytes = cacheMebibytes();

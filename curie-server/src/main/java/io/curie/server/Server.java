@@ -85,7 +85,7 @@ public final class Server implements AutoCloseable {
    * quarantined directories then stand in for the files of their shards.
    */
   static Server start(NodeConfig config, List<String> salvageNames) throws IOException {
-    checkSiteSize(config);
+    checkSettings(config);
     var server = new Server(config, salvageNames);
     try {
       server.open();
@@ -135,6 +135,13 @@ public final class Server implements AutoCloseable {
     return !resources.isEmpty()
         && hosts.stream().anyMatch(ShardHost::isDamaged)
         && hosts.stream().filter(ShardHost::pollCanRestart).toList().size() == hosts.size();
+  }
+
+  /** Throws if no machine could start with {@code config}. It opens no file and no port. */
+  static void checkSettings(NodeConfig config) {
+    checkSiteSize(config);
+    var _ = config.getListenEndpoint("node.peer_endpoint", config.node().peerEndpoint());
+    var _ = config.getListenEndpoint("node.client_endpoint", config.node().clientEndpoint());
   }
 
   private static void checkSiteSize(NodeConfig config) {

@@ -34,6 +34,9 @@ public final class ServerCommand implements Callable<Integer> {
           "Serve only `curie site salvage`, from this directory corrupt-shardN-TIME of the data directory. Repeat it for other shards.")
   private List<String> salvageNames = new ArrayList<>();
 
+  @Option(names = "--check", description = "Only check the settings in FILE, on any machine.")
+  private boolean isCheckOnly;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new ServerCommand())
@@ -45,7 +48,12 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Server.run(NodeConfig.read(configFile), salvageNames);
+    NodeConfig config = NodeConfig.read(configFile);
+    if (isCheckOnly) {
+      Server.checkSettings(config);
+    } else {
+      Server.run(config, salvageNames);
+    }
     return ExitCode.OK;
   }
 

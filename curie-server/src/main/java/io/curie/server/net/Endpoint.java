@@ -24,6 +24,12 @@ public record Endpoint(String host, int port) {
     return new Endpoint(text.substring(0, separatorIndex).replaceAll("^\\[(.*)]$", "$1"), port);
   }
 
+  /** Returns whether the host stands for all addresses of a machine, such as {@code 0.0.0.0}. */
+  public boolean isWildcard() {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    return address != null && address.isAnyLocalAddress();
+  }
+
   /** Returns whether the host is {@code localhost} or a loopback address, without a DNS query. */
   public boolean isLoopback() {
     InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
