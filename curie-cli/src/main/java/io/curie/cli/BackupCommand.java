@@ -58,6 +58,21 @@ final class BackupCommand {
     Manifest readManifest() throws IOException {
       return getDirectory().readManifest(id);
     }
+
+    /** Like {@link #readManifest}, but refuses a default that may be of an emptied cluster. */
+    Manifest readManifestToRestore() throws IOException {
+      Manifest manifest = readManifest();
+      Manifest unrelated =
+          id == null && manifest.salvage() == null
+              ? getDirectory().findUnrelatedBackup(manifest)
+              : null;
+      if (unrelated != null) {
+        throw new IllegalArgumentException(
+            "the latest backup holds nothing of an earlier one, as after the loss of all sites; see `curie backup list`, and choose one, such as the earlier --id %s or the latest --id %s"
+                .formatted(unrelated.id(), manifest.id()));
+      }
+      return manifest;
+    }
   }
 
   static String describeBackup(Manifest manifest) {
@@ -201,7 +216,7 @@ final class BackupCommand {
 
     @Override
     void run() throws IOException {
-      Manifest manifest = selection.readManifest();
+      Manifest manifest = selection.readManifestToRestore();
       Map<String, ApiClient> otherSites = new HashMap<>();
       if (target.getUrls().isEmpty()) {
         otherSites.putAll(target.connectToAllSites());
@@ -242,7 +257,7 @@ final class BackupCommand {
     void run() throws IOException {
       Limits.checkName("TABLE", sourceTable);
       Limits.checkName("NEW_TABLE", targetTable);
-      Manifest manifest = selection.readManifest();
+      Manifest manifest = selection.readManifestToRestore();
       if (selection.id == null
           && manifest.salvage() == null
           && !selection.getDirectory().listSalvages().isEmpty()) {

@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.FleetFiles;
 import io.curie.cli.api.SiteRetirement;
 import io.curie.cli.backup.BackupDirectory;
 import io.curie.cli.backup.BackupWriter;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Parameters;
       DrainCommands.Resume.class,
       SiteAdminCommand.Retire.class,
       SiteAdminCommand.Salvage.class,
+      SiteAdminCommand.Inventory.class,
       SiteAdminCommand.Rebuild.class,
       SiteAdminCommand.Rejoin.class
     })
@@ -119,6 +121,14 @@ final class SiteAdminCommand {
                   retirement.isRebuilt() ? "the former incarnations of " : "",
                   name,
                   retirement.survivors().size()));
+    }
+  }
+
+  @Command(name = "inventory", description = "Write the node lists for Ansible and Prometheus.")
+  static final class Inventory extends DirectoryCommand {
+    @Override
+    void run() throws IOException {
+      FleetFiles.writeFiles(ClusterFile.read(directory), directory);
     }
   }
 

@@ -125,6 +125,30 @@ final class OfflineCommandsTest {
   }
 
   @Test
+  void inventoryIsWrittenForTheDirectoryOfAnEarlierRelease(@TempDir Path root) throws IOException {
+    CommandResult.execute("init -d %s --site east=e1,e2,e3".formatted(root)).assertSuccess();
+    Path inventory = root.resolve("inventory.json");
+    String expected = Files.readString(inventory);
+    Files.delete(inventory);
+
+    CommandResult.execute("site inventory -d " + root).assertSuccess();
+
+    assertThat(inventory).hasContent(expected);
+  }
+
+  @Test
+  void serverCheckNamesAnInvalidSettingAndStartsNothing(@TempDir Path root) throws IOException {
+    CommandResult.execute("init -d %s --site east=e1,e2,e3".formatted(root)).assertSuccess();
+    Path file = root.resolve("east/node0/curie.yaml");
+
+    CommandResult.execute("server --check --config " + file).assertSuccess();
+    Files.writeString(file, Files.readString(file) + "change_feed_hour: 6\n");
+    CommandResult.execute("server --check --config " + file).assertFailure(2, "change_feed_hour");
+
+    assertThat(file.resolveSibling("data")).doesNotExist();
+  }
+
+  @Test
   void rebuildListsThePresentNodesAsFounders() throws IOException {
     CommandResult.execute("init -d %s --site east=e1,e2,e3,e4".formatted(directory))
         .assertSuccess();

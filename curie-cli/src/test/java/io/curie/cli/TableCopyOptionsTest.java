@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +29,41 @@ final class TableCopyOptionsTest extends TransferFixture {
         assertThat(readOption(table + "-copy", option)).isEqualTo(readOption(table, option));
       }
     }
+  }
+
+  @Test
+  void sourceIsATargetOnlyAfterItsDrop() throws IOException {
+    execute("table create same --no-require-context").assertSuccess();
+    execute("update same kept --set age=1").assertSuccess();
+    execute("update same deleted --set age=2").assertSuccess();
+    Path backups = directory.resolve("same");
+    execute("backup create " + backups).assertSuccess();
+    execute("delete same deleted").assertSuccess();
+    String command = "backup restore-table %s same same".formatted(backups);
+
+    execute(command).assertFailure(1, "is not a copy");
+
+    execute("get same deleted").assertFailure(3, "does not exist");
+    execute("table drop same --delete-all-records").assertSuccess();
+    execute(command).assertSuccess();
+    execute(command).assertSuccess();
+    execute("get same deleted").assertSuccess();
+  }
+
+  @Test
+  void existingTargetKeepsItsOptions() throws IOException {
+    execute("table create loose --no-require-context").assertSuccess();
+    execute("update loose k --set age:=1").assertSuccess();
+    execute("table create strict --require-context --field-types {\"age\":\"integer\"}")
+        .assertSuccess();
+    Path backups = directory.resolve("loose");
+    execute("backup create " + backups).assertSuccess();
+
+    execute("backup restore-table %s loose strict".formatted(backups)).assertSuccess();
+
+    assertThat(readTable("strict")).isEqualTo(readTable("loose"));
+    assertThat(readOption("strict", "require_context").asBoolean()).isTrue();
+    assertThat(readOption("strict", "field_types").path("age").asText()).isEqualTo("integer");
   }
 
   private static JsonNode readOption(String table, String option) throws IOException {

@@ -11,6 +11,7 @@ import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -388,5 +389,10 @@ public final class ApiClient {
         "outcome_unknown",
         "the write may have been applied; within 10 minutes of its start, retry it in the same site with idempotency key %s (%s)"
             .formatted(idempotencyKey, failure.getMessage()));
+  }
+
+  /** Returns the {@code HOST:PORT} of the first URL. */
+  public String getFirstEndpoint() {
+    return URI.create(urls.getFirst()).getRawAuthority();
   }
 }

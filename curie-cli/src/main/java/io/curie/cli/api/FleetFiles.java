@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The lists of a cluster's nodes that Prometheus and Ansible read. They hold no secret. */
-final class FleetFiles {
+public final class FleetFiles {
   private FleetFiles() {}
 
-  static void writeFiles(ClusterFile cluster, Path directory) throws IOException {
+  public static void writeFiles(ClusterFile cluster, Path directory) throws IOException {
     List<ObjectNode> targetGroups = new ArrayList<>();
     ObjectNode inventory = Json.createObject();
     ObjectNode hosts = inventory.putObject("curie").putObject("hosts");

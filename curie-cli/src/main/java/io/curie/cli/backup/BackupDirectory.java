@@ -19,8 +19,10 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -119,6 +121,31 @@ public record BackupDirectory(Path root) {
       return readManifest(ids.getLast());
     }
     return readStoredManifest(id).withId(id);
+  }
+
+  /**
+   * Returns the last backup with writes that precedes all that share a writer with {@code latest},
+   * or null. There is one if all sites were lost since, and opened empty.
+   */
+  public @Nullable Manifest findUnrelatedBackup(Manifest latest) throws IOException {
+    Set<Integer> latestWriters = latest.listWriters();
+    Manifest unrelated = null;
+    for (String id : listIds()) {
+      Manifest other;
+      try {
+        other = readManifest(id);
+      } catch (IOException _) {
+        continue; // It cannot be restored instead.
+      }
+      if (other.salvage() == null && other.cluster().equals(latest.cluster())) {
+        Set<Integer> writers = other.listWriters();
+        if (!Collections.disjoint(writers, latestWriters)) {
+          break;
+        }
+        unrelated = writers.isEmpty() ? unrelated : other;
+      }
+    }
+    return unrelated;
   }
 
   private Manifest readStoredManifest(String id) throws IOException {

@@ -62,7 +62,7 @@ record BackupJob(
       ApiClient site, BackupDirectory directory, Progress progress, Duration assistantTimeout)
       throws IOException {
     Path jobFile = getJobFile(directory, id);
-    Path jobDirectory = PrivateFiles.createDirectories(PrivateFiles.getDirectory(jobFile));
+    PrivateFiles.createDirectories(PrivateFiles.getDirectory(jobFile));
     for (int partition = 0; partition < partitionCount; partition++) {
       Files.createFile(getClaimFile(directory, partition));
     }
@@ -88,8 +88,16 @@ record BackupJob(
             files.put(partition, writer.writeBackup(partition, pinId, ancestors, allowsSparse));
           }
         });
-    FileTrees.deleteTree(jobDirectory);
+    deleteFiles(directory, id);
     return List.copyOf(files.values());
+  }
+
+  /** Deletes the job of the backup {@code id}, if any, even while assistants create files. */
+  static void deleteFiles(BackupDirectory directory, String id) throws IOException {
+    Path jobDirectory = PrivateFiles.getDirectory(getJobFile(directory, id));
+    if (Files.exists(jobDirectory)) {
+      FileTrees.deleteTree(Files.move(jobDirectory, jobDirectory.resolveSibling("ended-job")));
+    }
   }
 
   /** Adds to {@code files} each partition that no other process is writing. */
@@ -130,7 +138,7 @@ record BackupJob(
 
   /** Returns whether the creator has all partitions, and has ended this job. */
   boolean hasEnded(BackupDirectory directory) {
-    return Files.isDirectory(directory.root().resolve(id))
+    return Files.exists(directory.getPartitionFile(id, 0))
         && !Files.exists(getJobFile(directory, id));
   }
 

@@ -27,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,6 +47,9 @@ public record BackupWriter(
 
   /** Bounds the files that a restore reads at once, and the backups that one damaged file ruins. */
   private static final int MAX_CHAIN_LENGTH = 32;
+
+  /** A replica loses its pinned state in a restart, and a follower also if its memory is short. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** What a backup holds. */
   public enum Mode {
@@ -95,8 +99,30 @@ public record BackupWriter(
     }
   }
 
+  /** Reports that no replica has served a partition at the pin. A new pin needs no old state. */
+  private static final class UnreadablePinException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadablePinException(ApiException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   /** Creates a backup that passes {@link BackupValidator}. A failure leaves no files. */
   public Manifest createBackup(Mode mode) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return createAtOnePin(mode);
+      } catch (UnreadablePinException e) {
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        warnings.accept("The backup starts again: " + e.getMessage());
+      }
+    }
+  }
+
+  private Manifest createAtOnePin(Mode mode) throws IOException {
     PrivateFiles.createDirectories(directory.root());
     try (var pin = new Pin()) {
       JsonNode state = pin.lease.awaitStateOtherThan("waiting");
@@ -114,7 +140,7 @@ public record BackupWriter(
     } catch (InvalidChainException e) {
       warnings.accept(
           "An incremental backup cannot be restored, so this one is full: " + e.getMessage());
-      return createBackup(Mode.FULL);
+      return createAtOnePin(Mode.FULL);
     }
   }
 
@@ -160,6 +186,7 @@ public record BackupWriter(
     Map<Integer, Gateway> gatewaysByActor = new ConcurrentSkipListMap<>();
     Map<Integer, Integer> actorsByNode = new ConcurrentSkipListMap<>();
     Queue<ApiException> failures = new ConcurrentLinkedQueue<>();
+    Set<String> unlistedEndpoints = ConcurrentHashMap.newKeySet();
     Parallel.runForEachIndex(
         nodes,
         index -> {
@@ -184,6 +211,7 @@ public record BackupWriter(
               throw e;
             }
             failures.add(e);
+            unlistedEndpoints.add(nodes.get(index).getFirstEndpoint());
           }
         });
     if (gatewaysByActor.isEmpty()) {
@@ -202,6 +230,7 @@ public record BackupWriter(
           // A node of another incarnation is saved with that one.
           .filter(node -> actorsByNode.getOrDefault(node, actor) == actor)
           .forEach(silentNodes::add);
+      stop.path("silent_endpoints").forEach(each -> unlistedEndpoints.remove(each.asText()));
       new BackupWriter(gateway.client(), directory, warnings).addSalvages(stop, salvages);
     }
     if (!silentNodes.isEmpty()) {
@@ -211,7 +240,7 @@ public record BackupWriter(
       silentNodes.forEach(node -> salvages.losses().add("node-" + node));
     }
     // A layout does not list the nodes that were added while its node was down.
-    if (failures.size() > silentNodes.size()) {
+    if (!unlistedEndpoints.isEmpty()) {
       salvages.losses().add("unreachable-nodes");
     }
     return salvages;
@@ -273,11 +302,15 @@ public record BackupWriter(
     Manifest parent = mode == Mode.FULL ? null : findParent(id, pin);
     int partitionCount = pin.path("partition_count").asInt();
     String parentId = parent == null ? null : parent.id();
-    List<PartitionFile> files =
+    var job =
         new BackupJob(
-                id, pin.path("id").asLong(), partitionCount, parentId, mode == Mode.INCREMENTAL)
-            .runToCompletion(site, directory, progress, assistantTimeout);
-    return createManifest(id, parentId, pin, null, partitionCount, files);
+            id, pin.path("id").asLong(), partitionCount, parentId, mode == Mode.INCREMENTAL);
+    try {
+      List<PartitionFile> files = job.runToCompletion(site, directory, progress, assistantTimeout);
+      return createManifest(id, parentId, pin, null, partitionCount, files);
+    } catch (ApiException e) {
+      throw e.getCode().equals("no_quorum") ? new UnreadablePinException(e) : e;
+    }
   }
 
   private Manifest writeSalvage(

@@ -10,6 +10,9 @@ import io.curie.partition.history.JobSet;
 import io.curie.partition.history.JobSetCodec;
 import io.curie.protocol.ByteReader;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +155,15 @@ public record Manifest(
         actor,
         closedActors,
         terms);
+  }
+
+  /** Returns the incarnations of which the backup has writes. */
+  Set<Integer> listWriters() {
+    return files.stream()
+        .map(PartitionFile::decodeSequences)
+        .flatMap(vector -> IntStream.range(0, vector.size()).mapToObj(vector::getActor))
+        .map(Actor::getOriginalActor)
+        .collect(Collectors.toSet());
   }
 
   List<Integer> listClosedActors() {

@@ -19,6 +19,7 @@ import io.curie.partition.history.HistoryGapCodec;
 import io.curie.partition.history.JobSet;
 import io.curie.partition.history.JobSetCodec;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.MalformedDataException;
 import io.curie.storage.FileSync;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -120,7 +121,7 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
     try (var output = new DataOutputStream(new ZstdOutputStream(file, /* level= */ 1))) {
       do {
         page =
-            BackupPage.fromBytes(
+            decodePage(
                 node.download(
                     selectRows(
                         request.withParameter("keeps_missing_history", true),
@@ -152,6 +153,16 @@ record PartitionWriter(ApiClient site, IntFunction<Path> paths, LongConsumer row
             writer ->
                 JobSetCodec.encode(
                     missingJobs, writer.writeList(missingHistory, HistoryGapCodec::encode))));
+  }
+
+  private static BackupPage decodePage(byte[] bytes) throws IOException {
+    try {
+      return BackupPage.fromBytes(bytes);
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "a node sent rows in another format; if the site runs a release before 0.3.1, use the curie command of that release",
+          e);
+    }
   }
 
   /** A page of {@link BackupPage#MAX_ROW_COUNT} keys is never reported as the last one. */

@@ -30,6 +30,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,21 +87,12 @@ public final class SiteRejoin {
    * @return the number of keys that changed
    */
   public long run(Consumer<String> progress) throws IOException {
-    List<Manifest> salvages = new ArrayList<>();
-    for (Manifest manifest : directory.listSalvages()) {
-      directory.verifyBackup(manifest);
-      if (manifest.holdsEstimates()) {
-        addEstimatedKeys(manifest, progress);
-      } else {
-        salvages.add(manifest);
-      }
-    }
-    if (salvages.isEmpty()) {
+    List<Manifest> manifests = directory.listSalvages();
+    if (manifests.stream().allMatch(Manifest::holdsEstimates)) {
       throw new IllegalArgumentException(
           directory.root() + " holds no salvage; see `curie site salvage`");
     }
-    reportMissingPartitions(salvages, progress);
-    return mergeSalvages(salvages, progress);
+    return mergeSalvages(fenceIncarnations(manifests, progress), progress);
   }
 
   /** Like {@link #run}, but merges only the backup {@code id} of a lost incarnation. */
@@ -114,12 +106,13 @@ public final class SiteRejoin {
               : id + " is a salvage; omit --id");
     }
     directory.verifyBackup(backup);
-    return mergeSalvages(List.of(backup.toSalvage(actor)), progress);
+    Manifest salvage = backup.toSalvage(actor);
+    waitForTokenCheck(progress);
+    waitForAgreement(salvage, progress);
+    return mergeSalvages(new ArrayList<>(List.of(salvage)), progress);
   }
 
-  private long mergeSalvages(List<Manifest> salvages, Consumer<String> progress)
-      throws IOException {
-    List<Manifest> fenced = fenceIncarnations(salvages, progress);
+  private long mergeSalvages(List<Manifest> fenced, Consumer<String> progress) throws IOException {
     // A merge may fail, and must not make an erased record readable.
     List<RecordKey> undeclaredKeys = eraseInKnownTables(erasedKeys);
     // A salvage that holds the rejoin of another has already given that one's writes their dots.
@@ -127,9 +120,7 @@ public final class SiteRejoin {
         Comparator.comparingInt(
             salvage -> -Actor.selectSalvageActors(salvage.decodeVector()).size()));
     for (Manifest salvage : fenced) {
-      if (salvage.actor() != null) {
-        restore.suspendTokens(salvage);
-      }
+      restore.suspendTokens(salvage);
       RejoinPlan plan = mergeSalvage(salvage, progress);
       waitForAgreement(salvage, progress);
       site.send(
@@ -219,28 +210,59 @@ public final class SiteRejoin {
   }
 
   /**
-   * Returns {@code salvages} without those that a restart has undone. This site's come first,
-   * because their fence waits until every other site is heard or retired.
+   * Returns the salvages in {@code manifests}, without those that a restart has undone. This site's
+   * come first, because their fence waits until every other site is heard or retired.
    */
-  private List<Manifest> fenceIncarnations(List<Manifest> salvages, Consumer<String> progress)
+  private List<Manifest> fenceIncarnations(List<Manifest> manifests, Consumer<String> progress)
       throws IOException {
-    Polling.waitUntil("the site checks tokens", SYNC_TIMEOUT, () -> checksTokens(progress));
+    waitForTokenCheck(progress);
     String siteName = site.send(ApiRequest.getStatus()).path("site").asText();
-    List<Manifest> fenced = new ArrayList<>();
-    for (Manifest salvage :
-        salvages.stream()
+    Map<Integer, List<Manifest>> manifestsByActor =
+        manifests.stream()
             .sorted(Comparator.comparing(manifest -> !manifest.site().equals(siteName)))
-            .toList()) {
-      if (!fenced.isEmpty() && isRunning(salvage)) {
-        progress.accept(
-            "Skipping %s, because %s is running with that data."
-                .formatted(salvage.id(), salvage.site()));
+            .collect(
+                Collectors.groupingBy(
+                    SiteRejoin::getActor, LinkedHashMap::new, Collectors.toList()));
+    List<Manifest> fenced = new ArrayList<>();
+    for (List<Manifest> ofActor : manifestsByActor.values()) {
+      if (!fenced.isEmpty() && isRunning(ofActor.getFirst())) {
+        for (Manifest skipped : ofActor) {
+          progress.accept(
+              "Skipping %s, because %s is running with that data."
+                  .formatted(skipped.id(), skipped.site()));
+        }
       } else {
-        waitForAgreement(salvage, progress);
-        fenced.add(salvage);
+        for (Manifest salvage : verifySalvages(ofActor, progress)) {
+          waitForAgreement(salvage, progress);
+          fenced.add(salvage);
+        }
       }
     }
     return fenced;
+  }
+
+  /**
+   * Notes what one incarnation's {@code manifests} lack, and returns them without the estimates.
+   */
+  private List<Manifest> verifySalvages(List<Manifest> manifests, Consumer<String> progress)
+      throws IOException {
+    List<Manifest> salvages = new ArrayList<>();
+    for (Manifest manifest : manifests) {
+      directory.verifyBackup(manifest);
+      if (manifest.holdsEstimates()) {
+        addEstimatedKeys(manifest, progress);
+      } else {
+        salvages.add(manifest);
+      }
+    }
+    if (!salvages.isEmpty()) {
+      reportMissingPartitions(salvages, progress);
+    }
+    return salvages;
+  }
+
+  private void waitForTokenCheck(Consumer<String> progress) throws IOException {
+    Polling.waitUntil("the site checks tokens", SYNC_TIMEOUT, () -> checksTokens(progress));
   }
 
   /** Before its first sync, a site knows only the bootstrap token. */
@@ -258,22 +280,19 @@ public final class SiteRejoin {
   }
 
   private void reportMissingPartitions(List<Manifest> salvages, Consumer<String> progress) {
-    for (List<Manifest> ofActor :
-        salvages.stream().collect(Collectors.groupingBy(SiteRejoin::getActor)).values()) {
-      Manifest newest = ofActor.getFirst();
-      long savedCount =
-          ofActor.stream()
-              .flatMap(salvage -> salvage.files().stream())
-              .map(Manifest.PartitionFile::partition)
-              .distinct()
-              .count();
-      if (savedCount < newest.partitionCount()) {
-        lacksPartitions = true;
-        progress.accept(
-            "%s lacks %d of %d partitions. Their unreplicated writes are not merged; `curie backup restore-table` can copy them from a backup."
-                .formatted(
-                    newest.id(), newest.partitionCount() - savedCount, newest.partitionCount()));
-      }
+    Manifest newest = salvages.getFirst();
+    long savedCount =
+        salvages.stream()
+            .flatMap(salvage -> salvage.files().stream())
+            .map(Manifest.PartitionFile::partition)
+            .distinct()
+            .count();
+    if (savedCount < newest.partitionCount()) {
+      lacksPartitions = true;
+      progress.accept(
+          "%s lacks %d of %d partitions. Their unreplicated writes are not merged; `curie backup restore-table` can copy them from a backup."
+              .formatted(
+                  newest.id(), newest.partitionCount() - savedCount, newest.partitionCount()));
     }
   }
 

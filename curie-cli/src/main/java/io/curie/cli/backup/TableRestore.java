@@ -1,7 +1,9 @@
 package io.curie.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.Json;
 import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.Responses;
@@ -53,8 +55,11 @@ public final class TableRestore {
   private final Set<String> printedErrors = new HashSet<>();
   private volatile boolean isTableDeclared;
 
-  /** Is null if the backup lacks it, as a salvage may. */
-  private volatile Catalog.@Nullable Table sourceDefinition;
+  /** The option that the copy gets. It is null to keep the existing or default one. */
+  private volatile @Nullable Boolean requiresContext;
+
+  /** Likewise, by field. */
+  private volatile @Nullable Map<String, String> fieldTypes;
 
   /** Creates a restore for one use. Both clients are connected to the same site. */
   public TableRestore(
@@ -69,8 +74,15 @@ public final class TableRestore {
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
     var writer = new ContentWriter(client, targetTable, WritePolicy.DEFAULT, /* isDryRun= */ false);
-    checkTarget(manifest, sourceTable, targetTable);
-    sourceDefinition = BackupCatalog.readCatalog(directory, manifest).findTable(sourceTable);
+    JsonNode target = findTable(targetTable);
+    if (target != null) {
+      checkTarget(manifest, sourceTable, targetTable);
+    }
+    // A salvage may lack the definition.
+    Catalog.Table source = BackupCatalog.readCatalog(directory, manifest).findTable(sourceTable);
+    if (source != null) {
+      selectOptions(source, target);
+    }
     directory.forEachPartition(
         manifest,
         reader ->
@@ -90,42 +102,55 @@ public final class TableRestore {
             Map.of("table", targetTable, "source", sourceTable, "is_running", isRunning)));
   }
 
-  /**
-   * Gives {@code targetTable} the options of the source. It gets the field types only once it
-   * {@code isComplete}, because the source may hold values of other types.
-   */
-  private void declareTable(String targetTable, boolean isComplete) throws IOException {
-    Catalog.Table source = sourceDefinition;
-    if (source == null) {
-      site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
-      return;
-    }
-    Map<String, String> fieldTypes = new LinkedHashMap<>();
-    if (isComplete) {
-      source
-          .fieldTypes()
-          .forEach((field, type) -> fieldTypes.put(field.toString(), type.getWireName()));
-    }
-    site.send(
-        ApiRequest.createTable(targetTable, source.requiresContext())
-            .withParameter("field_types", fieldTypes));
+  private @Nullable JsonNode findTable(String name) throws IOException {
+    return site.send(ApiRequest.listTables())
+        .path("tables")
+        .valueStream()
+        .filter(table -> table.path("name").asText().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Selects the options of {@code source} that replace none of an existing {@code target}. */
+  private void selectOptions(Catalog.Table source, @Nullable JsonNode target) {
+    Map<String, String> sourceTypes = new LinkedHashMap<>();
+    source
+        .fieldTypes()
+        .forEach((field, type) -> sourceTypes.put(field.toString(), type.getWireName()));
+    boolean hasOtherTypes =
+        target != null
+            && !target.path("field_types").isEmpty()
+            && !target.path("field_types").equals(Json.toTree(sourceTypes));
+    requiresContext = target == null ? source.requiresContext() : null;
+    fieldTypes = hasOtherTypes ? null : sourceTypes;
   }
 
   /**
-   * Throws if {@code targetTable} holds anything that an earlier run of this copy cannot have
-   * written.
+   * Gives {@code targetTable} the selected options. It gets the field types only once it {@code
+   * isComplete}, because the source may hold values of other types.
+   */
+  private void declareTable(String targetTable, boolean isComplete) throws IOException {
+    site.send(
+        ApiRequest.createTable(targetTable, requiresContext)
+            .withParameter(
+                "field_types", isComplete || fieldTypes == null ? fieldTypes : Map.of()));
+  }
+
+  /**
+   * Throws if the existing {@code targetTable} is the source itself, or holds anything that an
+   * earlier run of this copy cannot have written.
    */
   private void checkTarget(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
-    var foreignCount = new LongAdder();
-    if (site.send(ApiRequest.listTables())
-        .path("tables")
-        .findValuesAsText("name")
-        .contains(targetTable)) {
-      site.forEachPage(
-          ApiRequest.scanRecords(targetTable),
-          page -> foreignCount.add(page.path("records").size()));
+    if (targetTable.equals(sourceTable)) {
+      site.send(
+          ApiRequest.administer(
+              AdminOperation.TABLE_MARK_COPY,
+              Map.of("table", targetTable, "source", sourceTable, "requires_mark", true)));
     }
+    var foreignCount = new LongAdder();
+    site.forEachPage(
+        ApiRequest.scanRecords(targetTable), page -> foreignCount.add(page.path("records").size()));
     if (foreignCount.sum() > 0) {
       directory.forEachPartition(
           manifest,

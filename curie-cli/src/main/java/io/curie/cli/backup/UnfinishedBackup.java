@@ -23,12 +23,14 @@ final class UnfinishedBackup implements Closeable {
   static final String MARKER = "unfinished.lock";
 
   private final BackupDirectory backups;
+  private final String id;
   private final Path directory;
   private final FileChannel marker;
   private boolean isComplete;
 
   UnfinishedBackup(BackupDirectory backups, String id) throws IOException {
     this.backups = backups;
+    this.id = id;
     directory = PrivateFiles.createDirectories(backups.root().resolve(id));
     marker = FileChannel.open(directory.resolve(MARKER), CREATE_NEW, WRITE);
     marker.lock();
@@ -40,6 +42,7 @@ final class UnfinishedBackup implements Closeable {
       Path directory = backups.root().resolve(id);
       try (FileChannel marker = FileChannel.open(directory.resolve(MARKER), WRITE)) {
         if (marker.tryLock() != null && !backups.hasManifest(id)) {
+          BackupJob.deleteFiles(backups, id);
           FileTrees.deleteTree(directory);
         }
       } catch (NoSuchFileException | OverlappingFileLockException _) {
@@ -81,6 +84,7 @@ final class UnfinishedBackup implements Closeable {
   public void close() throws IOException {
     try (marker) {
       if (!isComplete) {
+        BackupJob.deleteFiles(backups, id);
         FileTrees.deleteTree(directory);
       }
     }

@@ -3,6 +3,7 @@ package io.curie.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +126,26 @@ final class BackupAssistTest {
 
     assertComplete(backup);
     assertThat(readsByToken.count("creator")).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void filesOfAResumedAssistantDoNotFailTheBackup() throws Exception {
+    Future<Manifest> backup = startBackup();
+    Path job = directory.root().resolve(directory.listIncompleteIds().getFirst(), "job");
+    var fileCount = new AtomicInteger();
+    Future<?> assistant =
+        executor.submit(
+            () -> {
+              while (assistantResumption.getCount() > 0) {
+                Files.write(job.resolve("late-" + fileCount.incrementAndGet() % 500), new byte[0]);
+              }
+              return null;
+            });
+    Polling.waitUntil("the assistant writes", TIMEOUT, () -> fileCount.get() > 500);
+
+    assertComplete(backup);
+
+    assertThatThrownBy(assistant::get).hasCauseInstanceOf(NoSuchFileException.class);
   }
 
   @Test

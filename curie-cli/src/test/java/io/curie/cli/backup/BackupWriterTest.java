@@ -27,12 +27,16 @@ import io.curie.records.HistoryRows;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +52,8 @@ final class BackupWriterTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private final AtomicBoolean checksTokens = new AtomicBoolean(true);
   private final AtomicBoolean hasTable = new AtomicBoolean(true);
+  private final AtomicBoolean hasPinnedState = new AtomicBoolean(true);
+  private final Set<Integer> refusingPorts = ConcurrentHashMap.newKeySet();
   private volatile Runnable onChunk = () -> {};
 
   @AfterEach
@@ -102,6 +108,86 @@ final class BackupWriterTest {
         BackupWriter.createSalvages(List.of(survivor, emptied), new BackupDirectory(root), _ -> {});
 
     assertThat(salvages.losses()).containsExactly("node-0", "node-2", "partitions");
+  }
+
+  @ParameterizedTest(name = "isListed={0}")
+  @ValueSource(booleans = {false, true})
+  void silentNodeHidesNoOtherUnreachableOne(boolean isListed, @TempDir Path root)
+      throws IOException {
+    ApiClient refusing = startNode(Map.of(), Duration.ofMillis(1));
+    String endpoint = "127.0.0.1:" + servers.getLast().getAddress().getPort();
+    refusingPorts.add(servers.getLast().getAddress().getPort());
+    Map<String, Object> response = new HashMap<>(Map.of("actor", 2, "node", 0));
+    response.put("source_nodes", List.of(-1));
+    response.put("silent_nodes", List.of(1));
+    response.put("silent_endpoints", List.of(isListed ? endpoint : "removed:7100"));
+
+    BackupWriter.Salvages salvages =
+        BackupWriter.createSalvages(
+            List.of(startNode(response), refusing), new BackupDirectory(root), _ -> {});
+
+    assertThat(salvages.losses()).contains("node-1");
+    assertThat(salvages.losses().contains("unreachable-nodes")).isEqualTo(!isListed);
+  }
+
+  @ParameterizedTest(name = "isRunning={0}")
+  @ValueSource(booleans = {false, true})
+  void damagedSalvageBlocksARejoinUnlessItsSiteRuns(boolean isRunning, @TempDir Path root)
+      throws IOException {
+    var directory = new BackupDirectory(root);
+    Map<String, Object> response =
+        createSiteResponse(BackupPage.readAll(new TreeMap<>(), VersionVector.EMPTY));
+    response.putAll(Map.of("source_nodes", List.of(0), "committed_sequences", List.of(0)));
+    response.put("running_actors", isRunning ? List.of(6) : List.of());
+    ApiClient node = startNode(response);
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+    response.putAll(Map.of("site", "west", "actor", 6));
+    Manifest damaged =
+        BackupWriter.createSalvages(List.of(node), directory, _ -> {}).manifests().getFirst();
+    Files.delete(directory.getPartitionFile(damaged.id(), 0));
+    response.put("site", "east");
+    var rejoin = new SiteRejoin(node, directory, /* isForced= */ false);
+
+    if (isRunning) {
+      rejoin.run(_ -> {});
+    } else {
+      assertThatIOException()
+          .isThrownBy(() -> rejoin.run(_ -> {}))
+          .withMessageContaining(damaged.id());
+    }
+
+    assertThat(listRequestPaths().contains("/v1/admin/site.retire")).isEqualTo(isRunning);
+    assertThat(requests).noneMatch(request -> request.matches(".*site.fence.*\"actor\":6.*"));
+  }
+
+  @Test
+  void backupStartsAgainIfALeaderHasLostItsPinnedState(@TempDir Path root) throws IOException {
+    Map<String, Object> response =
+        createSiteResponse(BackupPage.readAll(new TreeMap<>(), VersionVector.EMPTY));
+    hasPinnedState.set(false);
+    var directory = new BackupDirectory(root);
+
+    Manifest backup =
+        new BackupWriter(startNode(response, Duration.ofSeconds(1)), directory, _ -> {})
+            .createBackup(BackupWriter.Mode.FULL);
+
+    assertThat(directory.listIds()).containsExactly(backup.id());
+    assertThat(directory.listIncompleteIds()).isEmpty();
+  }
+
+  @Test
+  void backupOfAnEarlierReleaseNamesTheCommandToUse(@TempDir Path root) throws IOException {
+    BackupPage page = BackupPage.readAll(new TreeMap<>(), VersionVector.EMPTY);
+    Map<String, Object> response = createSiteResponse(page);
+    // Version 4 lacks the last two members.
+    response.put("page", Arrays.copyOf(page.toBytes(), page.toBytes().length - 2));
+    var writer = new BackupWriter(startNode(response), new BackupDirectory(root), _ -> {});
+
+    assertThatIOException()
+        .isThrownBy(() -> writer.createBackup(BackupWriter.Mode.FULL))
+        .withMessageContaining("the curie command of that release");
+
+    assertThat(root).isEmptyDirectory();
   }
 
   @Test
@@ -382,7 +468,12 @@ final class BackupWriterTest {
           hasTable.compareAndSet(false, exchange.getRequestMethod().equals("PUT"));
           boolean lacksTable =
               !hasTable.get() && exchange.getRequestURI().getPath().startsWith("/v1/tables/");
-          int status = lacksTable ? 404 : checksTokens.get() ? 200 : 503;
+          hasPinnedState.compareAndSet(false, exchange.getRequestURI().getPath().endsWith("unpin"));
+          boolean isRefusing =
+              refusingPorts.contains(exchange.getLocalAddress().getPort())
+                  || (!hasPinnedState.get()
+                      && exchange.getRequestURI().getPath().endsWith(".read"));
+          int status = lacksTable ? 404 : checksTokens.get() && !isRefusing ? 200 : 503;
           Map<String, ?> refusal =
               Map.of("error", Map.of("code", lacksTable ? "unknown_table" : "no_quorum"));
           byte[] body = Json.toTree(status == 200 ? response : refusal).toString().getBytes(UTF_8);

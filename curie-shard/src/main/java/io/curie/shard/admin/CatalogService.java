@@ -165,9 +165,13 @@ public final class CatalogService {
         callback);
   }
 
-  /** Records that a table holds records of another one, so that erasures' statuses name it. */
+  /**
+   * Records that a table holds records of another one, so that erasures' statuses name it. With
+   * {@code requires_mark}, it only refuses a table that is not a copy yet.
+   */
   public void markCopy(AdminArguments arguments, Consumer<Response> callback) {
-    arguments.checkNames("table", "source", "is_running");
+    arguments.checkNames("table", "source", "is_running", "requires_mark");
+    boolean requiresMark = arguments.getFlag("requires_mark");
     String table = arguments.getString("table");
     String source = arguments.getString("source");
     Limits.checkName("source", source);
@@ -177,8 +181,16 @@ public final class CatalogService {
         callback,
         catalog -> {
           catalog.getTable(table);
+          if (requiresMark && !catalog.isCopy(table)) {
+            throw new CurieException(
+                ErrorCode.PRECONDITION_FAILED,
+                "table %s exists, and is not a copy; choose an unused name".formatted(table));
+          }
           String key = Catalog.getCopyKey(table, source, catalog.getGeneration(table));
-          applyChanges(List.of(CatalogChange.put(key, definition)), Map.of(), callback);
+          applyChanges(
+              requiresMark ? List.of() : List.of(CatalogChange.put(key, definition)),
+              Map.of(),
+              callback);
         });
   }
 

@@ -121,7 +121,12 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
             "detached_nodes",
             sources.listDetachedNodes(),
             "silent_nodes",
-            silentNodeIds));
+            silentNodeIds,
+            "silent_endpoints",
+            directory.getLayout().nodes().stream()
+                .filter(node -> silentNodeIds.contains(node.id()))
+                .map(ClusterConfig.Node::clientEndpoint)
+                .toList()));
     return description;
   }
 }
