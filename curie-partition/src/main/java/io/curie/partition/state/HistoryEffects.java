@@ -62,7 +62,7 @@ record HistoryEffects(ChangeFeed feed, ReplicaListener listener) implements Hist
         history.stageCoverage(
             listed.id(),
             HistoryCoverage.forCatchUp(chunk.pinSequences(), JobSetCodec.decode(reader)),
- /* hasRemovableRows= */ false);
+            /* hasRemovableRows= */ false);
       }
     }
   }
