@@ -37,10 +37,7 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Backups, history and reverts
 
-- The hidden history rows of an aborted restore stay on disk, and could become visible if another branch gets their dots. If a restoring site is lost after only some peers have fetched its entries, the others may keep reporting them as missing.
-- After the loss of all sites, a scheduled backup of the empty cluster becomes the latest, so `backup restore` changes nothing and exits with 0. A salvage's tokens are then valid at once, although a revocation may have been lost.
-- `restore-table` accepts its source as the target, and then brings back deleted records. A restore or rejoin does not compare the resulting records. One damaged salvage of a running site blocks a rejoin.
-- `backup create` of 0.3.1 fails against nodes of 0.3.0 with a decoding error. The playbooks do not validate `curie.yaml` before they stop a node. New nodes inherit `listen_host` and `dial_overrides`.
+- The hidden history rows of a restore that 0.3.0 aborted stay until they expire, and [could become visible](bugs/aborted-restore-leaves-history.md) if another branch gets their dots.
 - A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
