@@ -38,7 +38,6 @@ None of these has been reproduced with a control, and none has a test.
 ### Backups, history and reverts
 
 - The hidden history rows of a restore that 0.3.0 aborted stay until they expire, and [could become visible](bugs/aborted-restore-leaves-history.md) if another branch gets their dots.
-- A salvage compares the numbers of silent and of unreachable nodes, so one can hide the other. A backup can fail if a resumed assistant writes while its job's directory is deleted.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
 - Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
