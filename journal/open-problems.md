@@ -40,6 +40,7 @@ None of these has been reproduced with a control, and none has a test.
 - The hidden history rows of a restore that 0.3.0 aborted stay until they expire, and [could become visible](bugs/aborted-restore-leaves-history.md) if another branch gets their dots.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
+- Seen by a fuzzer: the copy of a conflict with event times displays the same value, but can list the hidden ones in another order, or with another member. `curie check --reverts` runs only one job.
 - Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
 
 ### Disks, memory and replication

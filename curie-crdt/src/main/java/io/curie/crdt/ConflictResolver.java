@@ -96,6 +96,7 @@ final class ConflictResolver {
 
     if (!delta.getRules().isLegacy()) {
       checkWereEqualAtRead(field, named, ids);
+      checkRemovesNamedMap(named, kept);
     }
     Resolution resolution =
         delta.getRules().isLegacy()
@@ -103,6 +104,19 @@ final class ConflictResolver {
             : new ResolutionBuilder(delta, baseline, field)
                 .build(named, kept, hiddenObjects.findUnlistedDots(path));
     delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), resolution.toBytes());
+  }
+
+  /**
+   * A kept object keeps the later members too, and the kept retraction would display them alone.
+   */
+  private static void checkRemovesNamedMap(List<Field> named, List<Field> kept) {
+    if (named.stream().anyMatch(value -> value.getKind() == EntryKey.CHILD)
+        && kept.stream().anyMatch(Field::isMap)
+        && kept.stream().anyMatch(value -> value.getKind() == EntryKey.REGISTER)) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "discard names a map whose members belong to a kept object; discard that object or its retraction too");
+    }
   }
 
   /** The members of a map without a marker become part of any concurrent whole object. */

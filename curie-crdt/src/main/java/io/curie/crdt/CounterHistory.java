@@ -137,6 +137,16 @@ final class CounterHistory {
         .toList();
   }
 
+  /** Returns whether an earlier revert has read all of the job's writes to the counter. */
+  boolean isObservedByRevert() {
+    return history.listSteps(Role.REVERT).stream().anyMatch(this::isObservedBy);
+  }
+
+  private boolean isObservedBy(Step revert) {
+    return changes.stream()
+        .allMatch(each -> each.step().role != Role.JOB || revert.hasObserved(each.step()));
+  }
+
   Collection<Range> listCurrentRuns() {
     return currentRuns.values();
   }
@@ -152,8 +162,7 @@ final class CounterHistory {
   boolean mayHaveBeenCorrected() {
     for (Step revert : history.listSteps(Role.REVERT)) {
       if (revert.existence == null
-          && changes.stream()
-              .allMatch(each -> each.step().role != Role.JOB || revert.hasObserved(each.step()))
+          && isObservedBy(revert)
           && changes.stream()
               .anyMatch(each -> mayBeForm(each) && each.step().hasObserved(revert))) {
         return true;
@@ -480,8 +489,12 @@ final class CounterHistory {
     List<Span> removedSpans = new ArrayList<>();
     for (Change change : changes) {
       Slot slot = change.slot();
-      Entries.filter(slot.before(), Counters::isBase)
-          .forEach(base -> bases.put(EntryName.of(base), base));
+      // A concurrent write's version of an older base can precede a revert that the history omits.
+      for (Entry base : Entries.filter(slot.before(), Counters::isBase)) {
+        if (change.step().role == Role.JOB || !history.precedesJob(base)) {
+          bases.putIfAbsent(EntryName.of(base), base);
+        }
+      }
       if (change.step().role == Role.FOREIGN
           && change.step().write.operation() == Operation.REVERT) {
         slot.listRemoved().forEach(entry -> reverted.add(EntryName.of(entry)));

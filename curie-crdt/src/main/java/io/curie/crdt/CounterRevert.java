@@ -70,7 +70,10 @@ final class CounterRevert {
     isKept |= isCorrected;
     if (isCorrected || (!hasJobEntries && isEquivalent(target, current))) {
       removals.clear();
-      additions.clear();
+      // A form in another site may have read the job's writes before their removal.
+      boolean mayHaveBase =
+          !isCorrected && !counter.isObservedByRevert() && listAssignedAmounts(current).isEmpty();
+      additions.removeIf(entry -> !mayHaveBase || !Counters.isCancellation(entry));
     }
   }
 

@@ -179,6 +179,11 @@ final class JobHistory {
     return Lists.transform(foreignCancellations.get(ByteBuffer.wrap(key)), Cancellation::of);
   }
 
+  /** Returns whether all writes of the job have observed the write of {@code entry}. */
+  boolean precedesJob(Entry entry) {
+    return entry.getDot().isCoveredBy(commonSequences);
+  }
+
   /** Returns the write that has added {@code entry}, or null if the job's had all observed it. */
   @Nullable Step findAuthor(Entry entry) {
     Step author = authors.get(EntryName.of(entry));

@@ -187,7 +187,7 @@ public final class RevertPlanner {
     if (removals.isEmpty() && additions.isEmpty() && !createsRecord) {
       return null;
     }
-    if (!createsRecord && removesAllEntries()) {
+    if (!createsRecord && !removals.isEmpty() && removesAllEntries()) {
       long guard = RevertPlan.computeGuard(record, List.of());
       List<CounterEdit> cancellations =
           additions.stream().filter(Counters::isCancellation).map(CounterEdit::of).toList();

@@ -8,12 +8,14 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revert treats a form's difference as an increment. */
 final class FormRevertTest {
@@ -115,6 +117,41 @@ final class FormRevertTest {
       east.revert(JOB);
       assertThat(east.read().fields().get(COUNT)).isEqualTo(Value.of(3));
     }
+  }
+
+  @Test
+  void revertAfterARemovalReachesAConcurrentForm() {
+    for (Mutation removal :
+        List.of(Mutation.DELETE, Mutation.of(builder().unset("count").build()))) {
+      var east = new HistoryReplica(0);
+      var west = new HistoryReplica(1);
+      save(east, null, builder().increment("count", 1));
+      save(east, JOB, builder().increment("count", 100));
+      east.converge(west);
+      save(west, null, builder().form(Map.of("count", 105)));
+      east.write(null, removal);
+
+      assertThat(east.revert(JOB).isChanged()).isFalse();
+      assertThat(east.planRevert(JOB).mutation()).isNull();
+      east.converge(west);
+
+      assertThat(east.read().fields().get(COUNT)).isEqualTo(Value.of(5));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A subtraction does not tell whether another writer's increment is inside its parts")
+  void revertsOfTwoJobsRemoveTheirCommonCounter() {
+    var site = new HistoryReplica(0);
+    save(site, null, builder().set("name", "Ann"));
+    save(site, "first", builder().increment("count", 1));
+    save(site, JOB, builder().increment("count", 2));
+
+    site.revert(JOB);
+    site.revert("first");
+
+    assertThat(site.read().fields().get(COUNT)).isNull();
   }
 
   /** The job adds 100, and the form adds 1. */

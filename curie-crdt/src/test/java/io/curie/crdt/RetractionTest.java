@@ -172,6 +172,15 @@ final class RetractionTest {
     }
   }
 
+  @Test
+  void discardOfOnlyTheLaterMembersIsRefused() {
+    assertDisplaysOnlyTheLaterEdit(Source.OBJECT);
+    List<String> ids = List.of(siteA.read().conflicts().get(LAB).getFirst().id());
+
+    assertThatThrownBy(() -> siteA.save(builder().discard(LAB, ids), siteA.getContext()))
+        .hasMessageContaining("kept object");
+  }
+
   private void assertDisplaysOnlyTheLaterEdit(Source source) {
     send(siteA, 3, createEdit(source, 3));
     send(siteB, 7, builder().set("lab", null));

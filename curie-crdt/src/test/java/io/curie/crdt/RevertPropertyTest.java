@@ -367,9 +367,15 @@ final class RevertPropertyTest {
       List<String> jobs = List.of(JOB, "other");
       cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
       convergeAll();
-      for (int count = random.nextInt(14); count > 0; count--) {
+      for (int count = random.nextInt(24); count > 0; count--) {
         job = cluster.choose(jobs);
-        write(random.nextInt(SITE_COUNT), random.nextInt(3) > 0, /* mayReset= */ false);
+        int site = random.nextInt(SITE_COUNT);
+        if (random.nextInt(4) == 0 && cluster.sites.get(site).hasWriteOf(job)) {
+          cluster.trace.add(
+              "site=" + site + " job=" + job + " " + cluster.sites.get(site).revert(job));
+        } else {
+          write(site, random.nextInt(3) > 0, /* mayReset= */ false);
+        }
         converge(random.nextInt(SITE_COUNT), random.nextInt(SITE_COUNT));
       }
       convergeAll();
