@@ -31,3 +31,7 @@ A factor of 10 is about the machines of [5 x 40 nodes](five-sites-of-40.md). Eac
 
 The other site failed no request in the runs after the fix. In the run with only writes, the refusals alone took 40% of the CPU.
 No bulk load was made to leave the other site behind, since both sites were equally fast. `verify` ends after the overload of `OverloadCollapseTest`.
+
+One run on processes followed the fix: 2 x 3 nodes, with one core per site. Site 0 was offered 12,500 operations/s for 40 s, served 8,840, and failed the others only with `overloaded`.
+No operation of site 1 failed, and no answer was wrong. Its nodes counted 55 `overloaded` over the whole run, which included loading both cold sites; when they occurred was not recorded.
+This set-up had not collapsed before the fix either.
