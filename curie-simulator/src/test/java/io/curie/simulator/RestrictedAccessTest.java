@@ -17,6 +17,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -29,6 +30,7 @@ import io.curie.runtime.Tuning;
 import io.curie.shard.catalog.AccessRules;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
+import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.ClientCallback;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -523,6 +525,29 @@ final class RestrictedAccessTest {
     assertThat(responses.getLast())
         .isInstanceOf(Response.Failure.class)
         .isEqualTo(responses.getFirst());
+  }
+
+  @Test
+  void historyCursorOfRelease030Expires() {
+    var scope =
+        new ByteWriter().writeString("history").writeBytes(RecordKey.of(TABLE, "k").toBytes());
+    NORTH.encode(scope);
+    // One limit with one anchor, which is a dot and no vector.
+    ByteWriter payload =
+        new ByteWriter()
+            .writeString("id")
+            .writeVarInt(1)
+            .writeVarInt(1)
+            .writeInt(1)
+            .writeVarInt(1)
+            .writeBoolean(false);
+    byte[] cursor =
+        new Tokens(sites.cluster.getConfig().secrets().current())
+            .withEncryption(NORTH)
+            .sign(scope.toByteArray(), payload);
+
+    assertThat(findError(NORTH, new ReadHistory(TABLE, "k", 10, cursor)))
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
   }
 
   @Test

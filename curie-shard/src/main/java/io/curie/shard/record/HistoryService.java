@@ -1,7 +1,10 @@
 package io.curie.shard.record;
 
 import io.curie.control.api.EpochService;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Response;
@@ -28,6 +31,15 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
     // A cursor holds what the token's limits have proved so far, so no other token may use it.
     var scope = new ByteWriter().writeString("history").writeBytes(key.key().toBytes());
     siteClient.restriction().encode(scope);
+    byte[] version4Scope = scope.toByteArray();
+    if (siteClient.restriction().listMembers().stream().anyMatch(Restriction::limitsRecords)) {
+      // The anchors have another layout since format version 5, which no release may misread.
+      scope.writeByte(5);
+      if (request.cursor() != null && tokens.findPayload(version4Scope, request.cursor()) != null) {
+        throw new CurieException(
+            ErrorCode.CURSOR_EXPIRED, "cursor is from version 0.3.0; read the history again");
+      }
+    }
     HistoryPosition after =
         request.cursor() == null
             ? null
