@@ -218,7 +218,8 @@ public final class ChangeFeedRead {
   /** The page's replicas may know a later epoch than this shard, so it reads the register. */
   private void findShownEpochs() {
     VersionVector earlier = requestCursor.shownEpochs();
-    if (changesByKey.isEmpty() || siteClient.environment().cluster().sites().size() == 1) {
+    if ((changesByKey.isEmpty() && earlier.get(actor) != Long.MAX_VALUE)
+        || siteClient.environment().cluster().sites().size() == 1) {
       respond(earlier);
       return;
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param actor the incarnation to which {@code positions} and {@code digest} belong
  * @param scan the rest of the initial scan, or null
  * @param shownEpochs cover every change that the consumer has received from any site; the cursors
- *     of release 0.3.0 lack them
+ *     of release 0.3.0 lack them, and count as having shown all epochs of their incarnation
  */
 record FeedCursor(
     int actor,
@@ -72,7 +72,9 @@ record FeedCursor(
         payload.hasRemaining()
             ? FeedCursorExtensionCodec.decode(payload)
             : Extension.createInitial(ScanSegment.WHOLE_TABLE, null),
-        payload.hasRemaining() ? VersionVector.decode(payload) : VersionVector.EMPTY);
+        payload.hasRemaining()
+            ? VersionVector.decode(payload)
+            : VersionVector.EMPTY.with(actor, Long.MAX_VALUE));
   }
 
   ByteWriter encode() {
