@@ -268,11 +268,25 @@ final class RequestDispatcher {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
     SnapshotRef snapshot = siteClient.snapshot();
-    // A read of records needs only its table's name, and so no other partition's majority.
-    if (snapshot == null
-        || (!(request instanceof Request.Query || request instanceof Request.Count)
-            && canUseCached(catalogs.get(), request))) {
+    if (snapshot == null) {
       resolveInCurrentCatalog(request, origin, callback);
+      return;
+    }
+    // A read of records needs only its table's name, and so no other partition's majority.
+    Catalog cached = catalogs.get();
+    if (!(request instanceof Request.Query || request instanceof Request.Count)
+        && canUseCached(cached, request)) {
+      if (catalogs.isFresh()) {
+        execute(cached, request, origin, callback);
+      } else {
+        // The fresh copy can have a drop of the table that followed the snapshot.
+        catalogService.withFreshCatalog(
+            callback,
+            fresh -> {
+              checkDeadline(origin);
+              execute(canUseCached(fresh, request) ? fresh : cached, request, origin, callback);
+            });
+      }
       return;
     }
     snapshots.readCatalog(

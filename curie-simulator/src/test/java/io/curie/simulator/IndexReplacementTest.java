@@ -11,9 +11,11 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -243,6 +245,28 @@ final class IndexReplacementTest {
       assertThat(((Response.QueryPage) sites.call(node, readPage(snapshot, null))).keys())
           .containsExactly(FIRST_BY_AGE);
     }
+  }
+
+  @Test
+  void snapshotReadsSucceedWhileAnotherSitesDropArrives() {
+    sites.call(0, new Request.PutTable("visits", false));
+    sites.call(
+        0, new Request.UpdateRecord("visits", "k", Update.builder().set("a", 1).build(), null));
+    var read = new SnapshotRequest.Read(openSnapshot(), new Request.Get("visits", "k", null));
+    sites.call(0, new Request.DeleteRecord("visits", "k", null, Requirement.NONE, true, null));
+    sites.runSeconds(5);
+    sites.cluster.submit(
+        1, new Request.Admin("table.drop", Value.from(Map.of("table", "visits"))), _ -> {});
+
+    List<Response> responses = new ArrayList<>();
+    for (int round = 0; round < 2000; round++) {
+      sites.cluster.getNodes(0).forEach(node -> sites.cluster.submit(node, read, responses::add));
+      sites.runSeconds(0.002);
+    }
+
+    assertThat(responses).hasOnlyElementsOfType(Response.Found.class);
+    assertThat(((Response.Failure) sites.call(0, new Request.Get("visits", "k", null))).code())
+        .isEqualTo(ErrorCode.UNKNOWN_TABLE);
   }
 
   private byte[] openSnapshot() {
