@@ -155,6 +155,30 @@ final class GroupUnionTest {
   }
 
   @Test
+  void readWithoutAContextHidesOnlyWhatAllGroupsHide() throws Exception {
+    execute("token create visitors --group visitors --role read -w region=west --hide hiv")
+        .assertSuccess();
+
+    assertThat(execute("west,visitors", "get cases west --omit-context").output())
+        .contains("secret", "text");
+    assertThat(execute("west,analysts", "get cases west --omit-context").output())
+        .contains("secret")
+        .doesNotContain("notes");
+  }
+
+  @Test
+  void importClearsAFieldThatOnlyAnotherRecordsGroupHides() throws Exception {
+    createTable("edits");
+    Path file = directory.resolve("edits.csv");
+    execute("north,west", "export edits " + file).assertSuccess();
+    Files.writeString(file, Files.readString(file).replace("\"text\"", ""));
+
+    execute("north,west", "import edits " + file);
+
+    assertThat(execute("get edits north").parseJson().path("fields").has("notes")).isFalse();
+  }
+
+  @Test
   void eachWritingGroupWritesItsOwnRecords() throws Exception {
     createTable("tests");
     String groups = "clinic,clerks,west";

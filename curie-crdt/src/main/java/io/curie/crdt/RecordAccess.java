@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,16 +120,39 @@ public final class RecordAccess {
         : context.restrictTo(this::isVisible, computeStateTag(record));
   }
 
+  /**
+   * Returns the access for a read of {@code record} that no write will follow. It hides only what
+   * all members that permit the record hide.
+   */
+  public RecordAccess widenFor(CrdtRecord record) {
+    if (alternatives.isEmpty()) {
+      return this;
+    }
+    List<RecordAccess> permitting =
+        Stream.concat(Stream.of(this), alternatives.stream())
+            .filter(each -> each.meetsLimits(record))
+            .toList();
+    if (permitting.isEmpty()) {
+      return this;
+    }
+    var widest = new RecordAccess(Restriction.NONE);
+    for (byte[] path : permitting.getFirst().hiddenPaths) {
+      if (permitting.stream()
+          .allMatch(
+              each -> each.hiddenPaths.stream().anyMatch(other -> Arrays.equals(other, path)))) {
+        widest.hiddenPaths.add(path);
+      }
+    }
+    return widest;
+  }
+
   /** Like {@link CrdtRecord#hasConflicts}, but it ignores the conflicts of hidden fields. */
   public boolean hasVisibleConflicts(CrdtRecord record) {
-    RecordAccess alternative = findAlternative(record);
-    if (alternative != null) {
-      return alternative.hasVisibleConflicts(record);
-    }
-    if (!record.hasConflicts() || hiddenPaths.isEmpty() || record.isDeletedConcurrently()) {
+    RecordAccess widest = widenFor(record);
+    if (!record.hasConflicts() || widest.hiddenPaths.isEmpty() || record.isDeletedConcurrently()) {
       return record.hasConflicts();
     }
-    byte[] body = record.render(restrictProjection(record, null), List.of());
+    byte[] body = record.render(widest.restrictProjection(record, null), List.of());
     return !RecordBody.fromBytes(body).conflicts().isEmpty();
   }
 

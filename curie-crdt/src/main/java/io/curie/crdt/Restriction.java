@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Iterables;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Condition;
@@ -45,7 +46,10 @@ public record Restriction(
     }
 
     boolean includesValuesOf(Limit other) {
-      return field.equals(other.field) && Set.copyOf(values).containsAll(other.values);
+      return field.equals(other.field)
+          && (other.values.size() == 1
+              ? values.contains(other.values.getFirst())
+              : Set.copyOf(values).containsAll(other.values));
     }
   }
 
@@ -77,8 +81,12 @@ public record Restriction(
 
   /** Returns whether the {@link #limits} follow from those of {@code other}. */
   public boolean includesRecordsOf(Restriction other) {
-    return limits.stream()
-        .allMatch(limit -> other.limits.stream().anyMatch(limit::includesValuesOf));
+    for (Limit limit : limits) {
+      if (!Iterables.any(other.limits, limit::includesValuesOf)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean isEmpty() {

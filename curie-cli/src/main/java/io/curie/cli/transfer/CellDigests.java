@@ -105,7 +105,11 @@ final class CellDigests {
     LongStream.Builder digests = LongStream.builder().add(computeDigest(hash, new ByteWriter(0)));
     if (!hiddenFields.isEmpty()) {
       digests.add(digestKeyTrait(HIDDEN_TRAIT));
-      hiddenFields.forEach(field -> digests.add(digestHiddenField(field)));
+      // A user's groups can hide a field in some records only.
+      hiddenFields.stream()
+          .filter(
+              field -> content.fields().keySet().stream().noneMatch(path -> path.startsWith(field)))
+          .forEach(field -> digests.add(digestHiddenField(field)));
     }
     if (layout != null) {
       SpreadsheetConversions.listKeyTraits(key)

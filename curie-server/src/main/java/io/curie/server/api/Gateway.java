@@ -334,21 +334,9 @@ public final class Gateway {
           case Request.Count count -> count.where();
           case null, default -> Where.ALL;
         },
-        returnsContexts(operation),
         group -> operation != null && table != null && isEligible(group, operation, table),
         group -> operation == null || permitsFields(group, operation),
         identity::listClaimValues);
-  }
-
-  private static boolean returnsContexts(@Nullable Request request) {
-    return switch (request) {
-      case Request.Get get -> !get.omitsContext();
-      case Request.MultiGet get -> !get.omitsContext();
-      case Request.Scan scan -> !scan.omitsContext();
-      case Request.Query query -> !query.omitsContext();
-      case Request.ReadChanges read -> !read.options().omitsContext();
-      case null, default -> false;
-    };
   }
 
   /** A read never falls back to a group with fewer records, because its result would not say so. */

@@ -1,21 +1,26 @@
 package io.curie.shard.catalog;
 
+import com.google.common.base.Ascii;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the credentials of a user's groups into the one that authorizes a request. */
 public final class GroupCredentials {
+  private static final int MAX_NAME_LENGTH = 256;
+
   private static final Comparator<Credential> HIGHEST_ROLE =
       Comparator.comparing(Credential::role).reversed();
 
@@ -45,8 +50,6 @@ public final class GroupCredentials {
    *
    * @param table null for a request about the whole cluster
    * @param where the request's conditions; a limit that follows from them restricts nothing
-   * @param returnsContexts puts the writing groups first, because contexts and entity tags hold
-   *     only for writes with the hidden fields of their read
    * @param permitsRequest decides among those with equally many other limits
    * @param claimReader returns the values of one of the user's claims, which may be none
    */
@@ -54,7 +57,6 @@ public final class GroupCredentials {
       List<Credential> credentials,
       @Nullable String table,
       Where where,
-      boolean returnsContexts,
       Predicate<Credential> isEligible,
       Predicate<Credential> permitsRequest,
       Function<String, List<Value>> claimReader) {
@@ -84,9 +86,8 @@ public final class GroupCredentials {
       return first;
     }
     List<Credential> members = new ArrayList<>();
-    if (returnsContexts
-        && readers.stream().map(each -> each.getRestriction().hiddenFields()).distinct().count()
-            > 1) {
+    // Contexts and entity tags hold only for writes with the hidden fields of their read.
+    if (readers.stream().map(each -> each.getRestriction().hiddenFields()).distinct().count() > 1) {
       members.addAll(
           mergeGroups(
               eligible.stream().filter(each -> each.allows(Role.WRITE, table)).toList(),
@@ -127,13 +128,16 @@ public final class GroupCredentials {
     }
     List<Restriction> restrictions = effective.stream().map(Credential::getRestriction).toList();
     Restriction union = Restriction.createUnion(restrictions);
-    List<Restriction> needed = union.listMembers();
-    String name =
-        needed.stream()
-            .map(member -> effective.get(restrictions.indexOf(member)).name())
-            .distinct()
-            .collect(Collectors.joining("+"));
+    Map<Restriction, String> namesByRestriction = new HashMap<>();
+    effective.forEach(each -> namesByRestriction.putIfAbsent(each.getRestriction(), each.name()));
+    String name = joinNames(union.listMembers().stream().map(namesByRestriction::get));
     return replaceRestriction(first, name, union);
+  }
+
+  /** Each audit event and history entry has the result, so it is truncated. */
+  private static String joinNames(Stream<String> names) {
+    return Ascii.truncate(
+        names.distinct().collect(Collectors.joining("+")), MAX_NAME_LENGTH, "...");
   }
 
   /** A limit has no values if the JWT lacks its claim. */
@@ -176,7 +180,7 @@ public final class GroupCredentials {
             .toList();
     return replaceLimits(
         first,
-        credentials.stream().map(Credential::name).distinct().collect(Collectors.joining("+")),
+        joinNames(credentials.stream().map(Credential::name)),
         List.of(new Restriction.Limit(first.getRestriction().limits().getFirst().field(), values)));
   }
 

@@ -60,7 +60,10 @@ public record RecordRenderer(
     if (!record.isPresent() || (access != null && !access.allowsRecord(record))) {
       return null;
     }
-    Projection projection = access == null ? fields : access.restrictProjection(record, fields);
+    Projection projection =
+        access == null
+            ? fields
+            : (omitsContext ? access.widenFor(record) : access).restrictProjection(record, fields);
     if (omitsContext) {
       byte[] body = readCache.readBody(key, record, projection);
       return new RecordData(key.getKey(), body, NO_CONTEXT, signVersion(partition));
