@@ -143,7 +143,7 @@ final class HeaderSearch {
       if (names.isEmpty()) {
         checkTitleRows(lines, header);
         if (!isDeclared) {
-          checkHeaderForm(lines, header);
+          checkHeaderForm(lines, header, separators.size() > 1);
         }
       }
       checkRecordsAbove(lines, header, findKeyIndex(header, rules));
@@ -268,34 +268,26 @@ final class HeaderSearch {
     }
   }
 
-  /**
-   * Titles are words. So a header with a digit may be a record if it has the records' form, or a
-   * title row if the next line has a word wherever it and all later lines have digits.
-   */
-  private static void checkHeaderForm(List<Line> lines, Line header) {
-    String form = describeForm(header);
+  /** Refuses a narrow file whose {@code header} may be a record, or a title above the real one. */
+  private static void checkHeaderForm(List<Line> lines, Line header, boolean isSeparatorGuessed) {
     List<Line> records = listRecords(lines, header);
-    if (!form.contains("0") || records.size() < 2) {
+    if (records.isEmpty()) {
       return;
     }
-    boolean skipsLines =
-        lines.stream()
-            .anyMatch(line -> line.number() < header.number() && line.countFilledCells() > 0);
+    // A skipped word can be the title of the only column, whose cells have the separator.
     boolean mayBeRecord =
-        skipsLines
-            && records.stream().allMatch(record -> describeForm(record).equals(form))
-            && header.cells().stream()
-                .map(SummaryRows::getForm)
-                .toList()
-                .equals(records.getFirst().cells().stream().map(SummaryRows::getForm).toList());
+        isSeparatorGuessed
+            && header.number() == 2
+            && lines.getFirst().cells().size() == 1
+            && SummaryRows.getForm(lines.getFirst().cells().getFirst()).matches("a([_.]a)*")
+            && !header.format().getDelimiterString().matches("[,\t]");
+    // A title row can be a label and its value, such as a date.
     boolean mayBeTitle =
-        describeForm(records.getFirst()).equals("a".repeat(form.length()))
-            && 2
-                    * header.cells().stream()
-                        .filter(cell -> SummaryRows.getForm(cell).matches("[^a]+"))
-                        .count()
-                >= form.length()
-            && records.stream().skip(1).allMatch(record -> describeForm(record).contains("0"));
+        header.cells().size() == 2
+            && describeForm(header).endsWith("0")
+            && SummaryRows.getForm(header.cells().getLast()).matches(".*9.+9.*|9")
+            && records.stream().limit(2).anyMatch(record -> describeForm(record).equals("aa"))
+            && records.stream().skip(1).anyMatch(record -> describeForm(record).contains("0"));
     if (mayBeRecord || mayBeTitle) {
       throw new IllegalArgumentException(
           "the header may be in line %d or %s; name its line with --header-row, and the separator with --separator"

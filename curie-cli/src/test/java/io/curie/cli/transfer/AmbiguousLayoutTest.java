@@ -97,6 +97,8 @@ final class AmbiguousLayoutTest {
       textBlock =
           """
           coding~loinc.org|8004-1~loinc.org|7222-1~loinc.org|4291-1 => 1
+          symptoms~fever;cough~rash;cough~fever;rash                => 1
+          Report date,1 March 2026~name,age~Anna,~Bo,2~Li,88        => 2
           Report date,2026-03-01~name,age~Anna,31~Bo,2~Li,88        => 2
           """)
   void narrowFileWithTwoPossibleHeadersNeedsTheOptions(String lines, String headerRow)
