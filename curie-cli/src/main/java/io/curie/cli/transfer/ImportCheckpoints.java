@@ -325,7 +325,10 @@ final class ImportCheckpoints {
           "the site was restored or rebuilt; checking the rows up to line "
               + saved.lineNumber()
               + " again");
-      return markRowsUncertain(resumed);
+      Checkpoint restarted = markRowsUncertain(resumed);
+      // The saved checkpoint must not count the rejected rows that are about to be truncated.
+      file.write(restarted);
+      return restarted;
     }
     progress.printRemark("resuming after line " + saved.lineNumber());
     return resumed;
