@@ -86,6 +86,19 @@ final class SnapshotCommandsTest extends TransferFixture {
   }
 
   @Test
+  void exportReadsATableThatWasDroppedAfterItsSnapshot() throws IOException {
+    writeCases("former", 1, "old");
+    String token = execute("snapshot open --lease 60").assertSuccess().getLines().getFirst();
+    execute("delete former k0 --overwrite").assertSuccess();
+    execute("table drop former").assertSuccess();
+    Path file = directory.resolve("former.jsonl");
+
+    execute("export former " + file + " --snapshot " + token).assertSuccess();
+
+    assertThat(file).content().contains("k0");
+  }
+
+  @Test
   void editOfASnapshotsRecordKeepsALaterEditAsAConflict() {
     Table table = writeCases("edited", 2, "old");
     try (Snapshot snapshot = client.openSnapshot()) {

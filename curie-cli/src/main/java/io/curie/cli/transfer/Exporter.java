@@ -99,7 +99,10 @@ public final class Exporter {
 
   /** Creates or replaces {@code file} once it is complete, and returns the number of records. */
   public long exportToFile(Path file) throws IOException {
-    Responses.checkTable(client, table);
+    // The user's snapshot can have a table that was dropped since.
+    if (snapshot.getToken() == null) {
+      Responses.checkTable(client, table);
+    }
     Path lockFile = Path.of(file + ".lock");
     try (FileChannel channel =
         FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
