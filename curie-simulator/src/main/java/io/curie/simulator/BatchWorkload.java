@@ -150,6 +150,9 @@ final class BatchWorkload {
           boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
           cluster.log(() -> parts + " -> " + response + (isLost ? " (lost)" : ""));
           ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
+          if (code == ErrorCode.IDEMPOTENCY_KEY_REUSED) {
+            throw new Violation("atomicity", parts + " has its own key, but got " + response);
+          }
           if (isLost
               || (code != null
                   && (code.isOutcomeUnknown()

@@ -48,7 +48,8 @@ final class RejoinedCountTest {
     sites.runSeconds(2);
 
     assertThat(lastCount).isEqualTo(1);
-    assertThat(lastEmptyCountNanos).isLessThanOrEqualTo(firstFoundNanos);
+    assertThat(firstFoundNanos - lastEmptyCountNanos)
+        .isBetween(0L, Duration.ofSeconds(1).toNanos());
   }
 
   private void pollNode(SimulatedCluster cluster, SimulatedNode node) {
