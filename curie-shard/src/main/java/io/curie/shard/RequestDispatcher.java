@@ -447,10 +447,8 @@ final class RequestDispatcher {
   private IndexSelection selectIndex(Catalog catalog, Catalog.Table table, String name) {
     IndexDefinition index = getIndex(catalog, table, name);
     SnapshotRef snapshot = siteClient.snapshot();
-    // Concurrent creations of one name have no record of the serving one.
+    // A snapshot's choice must not follow the current state, or one query could get two answers.
     return snapshot == null
-            || (catalogs.get().getServingIndexes().selectRecords(index).isEmpty()
-                && catalog.getServingIndexes().selectRecords(index).isEmpty())
         ? IndexSelection.ofCurrent(queries, index, catalogs.getReplacedIndexes())
         : IndexSelection.ofSnapshot(
             queries, index, catalog.getServingIndexes().findServing(index, snapshot.actor()));

@@ -269,6 +269,48 @@ final class IndexReplacementTest {
         .isEqualTo(ErrorCode.UNKNOWN_TABLE);
   }
 
+  @Test
+  void snapshotKeepsItsAnswerThroughTheSwitchToAConcurrentDefinition() {
+    sites.isolate(1);
+    for (int site = 0; site < 2; site++) {
+      List<FieldPath> fields = FieldPath.parseAll(List.of("area", site == 0 ? "age" : "onset"));
+      sites.call(site, new Request.PutIndex(TABLE, "raced", fields));
+    }
+    sites.runSeconds(10);
+    sites.update(1, "marker", Update.builder().set("area", 2));
+    // The switch waits for the answer of a paused node.
+    sites.cluster.getNodes(0).getLast().setPaused(true);
+    sites.cluster.getNodes(1).getLast().setPaused(true);
+    sites.runSeconds(10);
+    sites.heal();
+    var query =
+        new Request.Query(TABLE, "raced", Where.equal("area", 1), Order.ASCENDING, 1, null, null);
+    record Answer(int site, Request read, List<String> keys) {}
+    List<Answer> answers = new ArrayList<>();
+    while (sites.get(0, "marker") == null) {
+      sites.runSeconds(0.001);
+    }
+    for (int round = 0; round < 6; round++) {
+      int site = round % 2;
+      if (sites.call(site, new SnapshotRequest.Open(600)) instanceof Response.SnapshotInfo info) {
+        var read = new SnapshotRequest.Read(info.snapshot(), query);
+        if (sites.call(site, read) instanceof Response.QueryPage page) {
+          answers.add(new Answer(site, read, page.keys()));
+        }
+      }
+    }
+    sites.runSeconds(20);
+
+    assertThat(answers)
+        .isNotEmpty()
+        .allSatisfy(
+            answer ->
+                assertThat(sites.call(answer.site(), answer.read()))
+                    .isInstanceOfSatisfying(
+                        Response.QueryPage.class,
+                        page -> assertThat(page.keys()).isEqualTo(answer.keys())));
+  }
+
   private byte[] openSnapshot() {
     return ((Response.SnapshotInfo) sites.call(0, new SnapshotRequest.Open(600))).snapshot();
   }
