@@ -29,6 +29,9 @@ public record Restriction(
   /** Since format version 5, it can replace the number of limits, which is at most 8. */
   private static final int UNION_MARKER = 127;
 
+  /** Keeps {@link #createUnion} linear. A redundant member that remains changes no result. */
+  private static final int MAX_COMPARED_MEMBER_COUNT = 4;
+
   public Restriction(List<Limit> limits, List<FieldPath> hiddenFields) {
     this(limits, hiddenFields, List.of());
   }
@@ -53,11 +56,12 @@ public record Restriction(
     }
   }
 
-  /** Returns the union of {@code members}, without those that an earlier one makes redundant. */
+  /** Returns the union of {@code members}, without those that one of the first makes redundant. */
   public static Restriction createUnion(List<Restriction> members) {
     List<Restriction> kept = new ArrayList<>();
     for (Restriction member : members) {
       if (kept.stream()
+          .limit(MAX_COMPARED_MEMBER_COUNT)
           .noneMatch(
               earlier ->
                   member.hiddenFields.containsAll(earlier.hiddenFields)
