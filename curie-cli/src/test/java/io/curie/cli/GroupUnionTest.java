@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user with several groups may do what any of them permits, and nothing else. */
 @Timeout(300)
@@ -176,6 +177,26 @@ final class GroupUnionTest {
     execute("north,west", "import edits " + file);
 
     assertThat(execute("get edits north").parseJson().path("fields").has("notes")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the conflict list has no where that could exclude the other group's records",
+      withExceptions = AssertionError.class)
+  void conflictsOfAFieldAreListedBesideAGroupThatHidesIt() throws Exception {
+    execute("north,west", "conflicts cases --field notes").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an export has contexts, and so the hidden fields of the writing group",
+      withExceptions = AssertionError.class)
+  void exportHasTheFieldsOfAReadingGroup() throws Exception {
+    Path file = directory.resolve("cases.jsonl");
+
+    execute("clerks,readers", "export cases " + file).assertSuccess();
+
+    assertThat(Files.readAllLines(file)).allMatch(line -> line.contains("secret"));
   }
 
   @Test
