@@ -3,7 +3,7 @@
 ## Problem
 
 A salvage, a rejoin or a retirement can leave acknowledged writes for repair by hand, or lose them. Such a limit is final only if two histories leave the same disks but need different results.
-Four limits have such an argument, which has not had an independent check yet. The other three can be fixed in principle, and are [known issues](../docs/known-issues.md#recovery).
+Four limits have such an argument. An independent check accepted those for a gap in a log and for staged parts. That for a diverged counter holds only if neither logs nor a history survive, and that for two salvages does not justify refusing their other writes, so both have a fix left to try. The other three can be fixed in principle, and are [known issues](../docs/known-issues.md#recovery).
 
 ## Limits without a fix
 

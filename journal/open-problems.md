@@ -12,6 +12,8 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Weak tests
 
+- The simulator requires a fault for `cursor_expired` only with 16 KiB of term history or more, which about 40% of its settings have. `curie check` excuses an expiry by any fault in the site.
+- `SlowStoreTest.writeBacklogFailsNoRequest` no longer requires its backlog to outlast the epoch check.
 - For a batch in a rollback's image, the simulator does not check the order of its history entries or the ids of its values. It [excuses](bugs/repeated-batch-keeps-removed-increment.md) its removed values only in records that the rejoin lists.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
@@ -54,6 +56,9 @@ None of these has been reproduced with a control, and none has a test.
 ### Access, clients and import
 
 - If a later page fails, Python's `revert_job` drops the earlier results. The three clients share no set of fault scenarios.
+- A user with 200 groups that do not merge delayed other users' gets to 26 ms on saturated cores, because each request builds their union again.
+- A count by a user with a reading group for one region and a counting group for another counts only the first. Hidden fields are checked against an index's latest definition, while a former one can answer.
+- After a rejoin, a resumed import with `--overwrite` should reject the earlier row of a repeated key, whose import would undo the later one. Python's `forget_missing_versions` also drops a third site's versions from its probe.
 - An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
 
 ## Unexplained failures

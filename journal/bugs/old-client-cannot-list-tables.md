@@ -6,3 +6,4 @@
 - **Status:** Open. The clients of 0.2.0 and 0.3.0 send the same hello and the same requests, so a node cannot tell them apart.
 - **Rejected:** Answering with the old tags, and giving new clients their own requests. Clients of 0.3.0 would then silently see no field types and no history, which is a wrong answer in place of an error. Appending those members to the old layout has the same effect.
 - **Test:** `BinaryProtocolTest.listOfTablesHasATagThatRelease020Reads`, which is expected to fail.
+- **An independent check** of both clients' code agreed that nothing on the wire tells them apart, and that a second frame cannot help. An operator could still mark a token as that of old clients. It also found that the failover probe of 0.2.0 lists the tables.

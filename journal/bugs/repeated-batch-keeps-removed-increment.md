@@ -13,3 +13,4 @@
 - **The checker.** It used to excuse every batch in an image. It now requires that later writes replace such a batch, unless the rejoin has listed the record. It still allows two ids for one value, and two entries in a record's history. Of 80 seeds with a rollback or a divergence in each round, one failed before that allowance for ids.
 - **Cost.** Up to 24 more bytes for each counter of a repeated commit, and 8 for a value with an event time.
 - **Tests.** `RepeatedEntriesTest` and `RolledBackBatchTest`, two of whose tests are expected to fail.
+- **An independent check** agreed that a record's bytes are ambiguous, and found every wrong record listed. But the original commit's sequence, stored once for each commit and partition, would decide those cases. That fix is left to try.
