@@ -74,6 +74,61 @@ final class CongestionTest {
     verifyBurstIsSentAtOnce();
   }
 
+  @Test
+  void largeBulksAreNotRefused() {
+    startCongestion();
+    site.minLatency = Duration.ofMillis(80);
+    List<List<Response>> responses =
+        IntStream.range(0, 4).mapToObj(index -> site.submit(0, createBulk("b" + index))).toList();
+
+    site.runFor(Duration.ofSeconds(10));
+
+    assertThat(responses).noneMatch(List::isEmpty);
+    assertThat(awaitResponses(responses))
+        .allSatisfy(each -> assertThat(((Response.BulkResults) each).countFailures()).isZero());
+  }
+
+  @Test
+  void lightLoadOfASmallSiteIsNotRefused() {
+    var smallSite = new FakeSite(3, 1, 12, 1);
+    IntStream.range(0, 3).forEach(_ -> smallSite.scheduler.recordBatch(LONG_BATCH.toNanos()));
+    smallSite.minLatency = Duration.ofMillis(90);
+    List<List<Response>> responses =
+        IntStream.range(0, 60).mapToObj(id -> smallSite.submit(0, createWrite("k" + id))).toList();
+
+    smallSite.runUntil(() -> responses.stream().noneMatch(List::isEmpty));
+
+    assertThat(responses).map(List::getFirst).hasOnlyElementsOfType(Response.Written.class);
+  }
+
+  @Test
+  void heldReadDoesNotWaitBehindOtherReads() {
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> "first" + index).toList();
+    site.areEpochsPaused = true; // The reads of one hold must share an epoch.
+    startWriteChain(keys.getFirst());
+    startCongestion();
+    site.minLatency = Duration.ofMillis(30);
+    List<List<Response>> responses =
+        IntStream.range(0, 60)
+            .mapToObj(_ -> site.submit(0, new Request.MultiGet(TABLE, keys, null)))
+            .toList();
+
+    assertThat(awaitResponses(responses)).hasOnlyElementsOfType(Response.Records.class);
+  }
+
+  private void startWriteChain(String key) {
+    site.getRouter(1).submit(createWrite(key), _ -> startWriteChain(key));
+  }
+
+  private static Request.RecordWrite createWrite(String key) {
+    return new Request.UpdateRecord(TABLE, key, Update.builder().increment("n", 1).build(), null);
+  }
+
+  private static Request createBulk(String keyPrefix) {
+    return new Request.Bulk(
+        TABLE, IntStream.range(0, 500).mapToObj(id -> createWrite(keyPrefix + id)).toList(), null);
+  }
+
   private void verifyBurstIsSentAtOnce() {
     site.minLatency = Duration.ofMillis(20);
     site.callCount = 0;

@@ -84,6 +84,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   double leadershipLossProbability;
   boolean areLogsFull;
   boolean dropsTermPolls;
+  boolean areEpochsPaused;
   int termScanCount;
   List<ShardWeight> reducedWeights = List.of();
   int heartbeatCount;
@@ -325,7 +326,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   private void endEpoch() {
-    epochNumber++;
+    epochNumber += areEpochsPaused ? 0 : 1;
     Epoch epoch = getLatestEpoch();
     listeners.forEach(listener -> listener.accept(epoch));
   }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.shard.rpc.RecordStamp;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MultiGetTest {
   private static final List<String> KEYS = List.of("a", "b", "c", "d", "e", "f");
@@ -53,6 +58,56 @@ final class MultiGetTest {
       assertThat(steps.getMax() - steps.getMin()).isEqualTo(KEYS.size() - 1);
     }
     assertThat(site.holdAccessCount).isPositive();
+  }
+
+  @Test
+  void holdsDoNotExpireBehindLargeReads() {
+    assertThat(readChangingKeyBesideLargeReads(Duration.ofNanos(200_000)))
+        .isInstanceOf(Response.Records.class);
+  }
+
+  @Test
+  void expiredHoldsInAHealthySiteAreReportedAsOverloaded() {
+    assertThat(readChangingKeyBesideLargeReads(Duration.ofMillis(3)))
+        .isEqualTo(
+            new Response.Failure(
+                ErrorCode.OVERLOADED,
+                "the keys keep changing, and their leaders did not answer in time"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a hold ends after 400 ms, however long its leaders' iterations are",
+      withExceptions = AssertionError.class)
+  void changingKeysAreReadOnVerySlowNodes() {
+    assertThat(readChangingKeyBesideLargeReads(Duration.ofMillis(3)))
+        .isInstanceOf(Response.Records.class);
+  }
+
+  /** Each iteration lasts for {@code recordReadTime} per record that the site has read in it. */
+  private static Response readChangingKeyBesideLargeReads(Duration recordReadTime) {
+    var busySite = new FakeSite(3, 1, 96, 1);
+    busySite.areEpochsPaused = true; // The reads of one hold must share an epoch.
+    List<String> largeKeys = IntStream.range(0, 60).mapToObj(index -> "large" + index).toList();
+    Update.Builder notes = Update.builder().set("notes", "x".repeat(30_000));
+    largeKeys.forEach(key -> busySite.update(key, notes));
+    var largeRead = new Request.MultiGet(TABLE, largeKeys, List.of(FieldPath.of("count")));
+    IntStream.range(0, 9).forEach(client -> startReadChain(busySite, client % 3, largeRead));
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "k" + index).toList();
+    Update increment = Update.builder().increment("count", 1).build();
+
+    List<Response> responses = busySite.submit(0, new Request.MultiGet(TABLE, keys, null));
+    while (responses.isEmpty()) {
+      busySite.submit(1, new Request.UpdateRecord(TABLE, keys.getFirst(), increment, null));
+      busySite.recordReadCount = 0;
+      busySite.scheduler.runTasks();
+      busySite.pauseFor(recordReadTime.multipliedBy(busySite.recordReadCount).plusMillis(10));
+    }
+    return responses.getFirst();
+  }
+
+  private static void startReadChain(FakeSite busySite, int node, Request read) {
+    busySite.getRouter(node).submit(read, _ -> startReadChain(busySite, node, read));
   }
 
   @Test

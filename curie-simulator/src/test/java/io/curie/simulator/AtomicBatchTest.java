@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The results of atomic bulks, without faults in a site. */
 final class AtomicBatchTest {
@@ -213,6 +214,16 @@ final class AtomicBatchTest {
   @Test
   void backlogOfBatchesFailsNoBatch() {
     var run = new BatchContentionBenchmark(/* syncMillis= */ 60, /* batchesPerSecond= */ 20);
+
+    assertThat(run.batches.failureCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "batches that share a key commit one at a time, and each takes a sync",
+      withExceptions = AssertionError.class)
+  void backlogOfBatchesOnSlowerDisksFailsNoBatch() {
+    var run = new BatchContentionBenchmark(/* syncMillis= */ 100, /* batchesPerSecond= */ 14);
 
     assertThat(run.batches.failureCount).isZero();
   }

@@ -49,6 +49,10 @@ public final class WriteHolds {
     scheduler.schedule(TIMEOUT, () -> releaseHold(holdId));
   }
 
+  public boolean hasHold(long holdId) {
+    return holds.containsKey(holdId);
+  }
+
   /** Returns whether the hold had lasted until this call. */
   public boolean releaseHold(long holdId) {
     Hold hold = holds.remove(holdId);

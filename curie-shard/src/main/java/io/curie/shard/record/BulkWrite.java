@@ -110,6 +110,11 @@ final class BulkWrite {
     }
   }
 
+  /** Returns whether {@code bulk} exceeds the first window, so that its results pace it. */
+  static boolean isPaced(Request.Bulk bulk) {
+    return bulk.operations().size() > MIN_WINDOW_OPERATION_COUNT;
+  }
+
   void startOperations() {
     if (runningCount == 0 && readyIndexes.isEmpty()) {
       sendResponse();

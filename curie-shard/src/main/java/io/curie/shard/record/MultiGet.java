@@ -98,7 +98,7 @@ public final class MultiGet {
     } else if (siteClient.hasPassed(deadlineNanos)) {
       callback.accept(
           new Failure(
-              ErrorCode.NO_QUORUM,
+              siteClient.selector().lacksAnyMajority() ? ErrorCode.NO_QUORUM : ErrorCode.OVERLOADED,
               "the keys keep changing, and their leaders did not answer in time"));
     } else if (++attemptCount % (OPTIMISTIC_ATTEMPT_COUNT + 1) == 0) {
       startHeldRead();

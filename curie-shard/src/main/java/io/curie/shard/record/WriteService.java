@@ -117,6 +117,7 @@ public final class WriteService {
                     onResult.accept(result);
                   });
           write.setLagListener(onLag);
+          write.setPacedByCaller(BulkWrite.isPaced(bulk));
           guard.confirmToken(
               () -> sendOperation(guard, operation, size, ids.get(), index, write), write::fail);
         };

@@ -279,18 +279,29 @@ public final class RecordExecutor {
   }
 
   public void readRecords(ReplicaRequest.ReadRecords request, ReplicaCall call) {
-    // A hold defers writes and soon expires, so its read must not wait behind the others.
     Class<?> kind =
         request.holdId() == ReplicaRequest.ReadRecords.NO_HOLD
             ? ReplicaRequest.ReadRecords.class
-            : ReplicaRequest.HoldWrites.class;
+            : RenderQueue.HELD_READ_KIND;
     readBatcher.readKeys(
         new RenderQueue.Read(
             kind,
             request.keys(),
             call::isCancelled,
             reply -> call.accept(releaseHold(request, reply))),
-        replicas -> render(request, replicas::get));
+        replicas ->
+            hasLostHold(request)
+                ? createNotLeader(request.keys().getFirst().partition())
+                : render(request, replicas::get));
+  }
+
+  /** The result of such a request would be discarded, so it is not rendered. */
+  private boolean hasLostHold(ReplicaRequest.ReadRecords request) {
+    if (request.holdId() == ReplicaRequest.ReadRecords.NO_HOLD || request.keys().isEmpty()) {
+      return false;
+    }
+    WriteHolds holds = findWriteHolds(request.keys().getFirst().partition());
+    return holds == null || !holds.hasHold(request.holdId());
   }
 
   /** Returns {@code reply}, or a refusal if the request's hold ended before the read. */

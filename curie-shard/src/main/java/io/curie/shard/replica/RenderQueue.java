@@ -6,6 +6,7 @@ import io.curie.partition.Partition;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
 import java.util.BitSet;
@@ -16,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the records that a shard reads in one iteration for the reads that take a single step, so
@@ -23,6 +25,9 @@ import java.util.function.Supplier;
  * one that exceeds the budget is completed, and the next ones wait, holding no record.
  */
 final class RenderQueue {
+  /** The {@link Read#kind} of the reads whose keys are held against writes. */
+  static final Class<?> HELD_READ_KIND = ReplicaRequest.HoldWrites.class;
+
   private static final int CHUNKS_PER_ITERATION = 2;
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
@@ -39,6 +44,13 @@ final class RenderQueue {
 
   private final Scheduler scheduler;
   private final WaitingReads waitingReads;
+
+  /**
+   * These run first, since their holds defer writes and soon expire. They starve no other read,
+   * because their multi-gets have first waited among those.
+   */
+  private final WaitingReads heldReads;
+
   private final long maxBytes;
 
   /** It is reset only after it has reached {@link #maxBytes}, so that small reads set no timer. */
@@ -47,6 +59,7 @@ final class RenderQueue {
   RenderQueue(Environment environment) {
     scheduler = environment.scheduler();
     waitingReads = new WaitingReads(environment, TIMEOUT, TIMEOUT);
+    heldReads = new WaitingReads(environment, TIMEOUT, TIMEOUT);
     maxBytes = (long) CHUNKS_PER_ITERATION * environment.tuning().chunkBytes();
   }
 
@@ -70,7 +83,8 @@ final class RenderQueue {
     for (PartitionKey key : read.keys()) {
       sequences.computeIfAbsent(key.partition(), id -> replicas.apply(id).getSequences());
     }
-    waitingReads.addRead(
+    WaitingReads queue = read.kind() == HELD_READ_KIND ? heldReads : waitingReads;
+    queue.addRead(
         read.kind(),
         read.isCancelled(),
         () -> {
@@ -103,8 +117,12 @@ final class RenderQueue {
 
   private void runWaitingReads() {
     readBytes = 0;
-    for (Runnable read; hasBudget() && (read = waitingReads.pollNext()) != null; ) {
+    for (Runnable read; hasBudget() && (read = pollNextRead()) != null; ) {
       read.run();
     }
+  }
+
+  private @Nullable Runnable pollNextRead() {
+    return (heldReads.isEmpty() ? waitingReads : heldReads).pollNext();
   }
 }

@@ -191,6 +191,23 @@ public final class CallClient {
     startCall(destination, request, deadlineNanos, /* isReroutable= */ true, isCancelled, callback);
   }
 
+  /** Like {@link #call}, but without a {@link CallWindow}, for a caller that has its own window. */
+  void callWithoutWindow(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      Consumer<ReplicaReply> callback) {
+    var call = new PendingCall(getPeer(destination), request, deadlineNanos, callback);
+    call.isReroutable = true;
+    runCall(call);
+  }
+
+  private Peer getPeer(Address address) {
+    return address.equals(localPeer.address)
+        ? localPeer
+        : peers.computeIfAbsent(address, Peer::new);
+  }
+
   /** Starts a call that only {@code destination} can serve, and that outlasts a short stall. */
   void callFixedShard(
       Address destination,
@@ -209,8 +226,7 @@ public final class CallClient {
       boolean isReroutable,
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
-    boolean isLocal = destination.equals(localPeer.address);
-    Peer peer = isLocal ? localPeer : peers.computeIfAbsent(destination, Peer::new);
+    Peer peer = getPeer(destination);
     var call = new PendingCall(peer, request, deadlineNanos, callback);
     call.isReroutable = isReroutable;
     call.isCancelled = isCancelled;
@@ -228,19 +244,23 @@ public final class CallClient {
 
   /** This shard's own congestion shrinks its windows too, since a call is work for both ends. */
   private boolean isWindowFull(CallQueue queue) {
-    long nowNanos = getNowNanos();
     if (environment.scheduler().isCongested()) {
-      queue.window.recordCongestion(nowNanos);
+      recordCongestion(queue);
     }
-    return queue.window.isFull(nowNanos);
+    return queue.window.isFull(getNowNanos());
   }
 
   /** Shrinks the windows of {@code source}. */
   public void onCongested(Address source) {
     Peer peer = peers.get(source);
     if (peer != null) {
-      peer.queues.values().forEach(queue -> queue.window.recordCongestion(getNowNanos()));
+      peer.queues.values().forEach(this::recordCongestion);
     }
+  }
+
+  /** The shards that this one has called stand for the site's shards. */
+  private void recordCongestion(CallQueue queue) {
+    queue.window.recordCongestion(getNowNanos(), /* callerCount= */ peers.size() + 1);
   }
 
   private void runQueuedCalls() {

@@ -21,6 +21,10 @@ final class CallWindow {
   static final Duration SIGNAL_INTERVAL = Duration.ofMillis(200);
 
   private static final int MIN_SIZE = 2;
+
+  /** The windows of all callers of a server allow this many calls together, or it would idle. */
+  private static final int MIN_TOTAL_SIZE = 24;
+
   private static final double DECREASE_FACTOR = 0.75;
 
   /** The size stays for this long after a signal, since the next may wait for a long batch. */
@@ -41,17 +45,21 @@ final class CallWindow {
       case ReplicaRequest.GetRecord _ -> Kind.GET;
       case ReplicaRequest.FindRoute _ -> Kind.ROUTE;
       case ReplicaRequest.ReadPage _, ReplicaRequest.CountMatches _ -> Kind.LONG_READ;
-      case ReplicaRequest.ReadRecords _ -> Kind.LONG_READ;
+      // A hold would expire while its read waited.
+      case ReplicaRequest.ReadRecords read ->
+          read.holdId() == ReplicaRequest.ReadRecords.NO_HOLD ? Kind.LONG_READ : null;
       case ReplicaRequest.Restricted restricted -> findKind(restricted.request());
       case ReplicaRequest.AtSnapshot read -> findKind(read.request());
       default -> null;
     };
   }
 
-  void recordCongestion(long nowNanos) {
-    boolean isUsed = runningCount > MIN_SIZE || nowNanos < endNanos;
+  /** {@code callerCount} is the number of shards that have such a window for the same server. */
+  void recordCongestion(long nowNanos, int callerCount) {
+    int minSize = Math.max(MIN_SIZE, MIN_TOTAL_SIZE / callerCount);
+    boolean isUsed = runningCount > minSize || nowNanos < endNanos;
     if (isUsed && nowNanos >= nextDecreaseNanos) {
-      signalSize = Math.max(MIN_SIZE, Math.min(getSize(nowNanos), runningCount) * DECREASE_FACTOR);
+      signalSize = Math.max(minSize, Math.min(getSize(nowNanos), runningCount) * DECREASE_FACTOR);
       nextDecreaseNanos = nowNanos + SIGNAL_INTERVAL.toNanos();
       increaseStartNanos = nowNanos + HOLD_NANOS;
       endNanos = nowNanos + LIFETIME_NANOS;

@@ -61,6 +61,7 @@ public final class LeaderWrite {
   private int delayCount;
   private int lastNamedLeaderNode = -1;
   private boolean mayBeApplied;
+  private boolean isPacedByCaller;
 
   public LeaderWrite(
       SiteClient siteClient, int partition, Consumer<? super Response.WriteResult> callback) {
@@ -84,6 +85,11 @@ public final class LeaderWrite {
     lagListener = listener;
   }
 
+  /** A write whose caller adapts its own window to the leaders waits for no {@link CallWindow}. */
+  public void setPacedByCaller(boolean isPaced) {
+    isPacedByCaller = isPaced;
+  }
+
   /** Sends {@code command}. Its deadlines count from the creation of this object. */
   public void startAttempt(Payload command) {
     if (siteClient.hasPassed(callDeadlineNanos)) {
@@ -100,9 +106,12 @@ public final class LeaderWrite {
     long remainingNanos = callDeadlineNanos - siteClient.getDeadlineNanos(Duration.ZERO);
     // The last third is for the commit. A later proposal would likely get an unknown outcome.
     ReplicaRequest request = command.createRequest(partition, Math.max(0, remainingNanos * 2 / 3));
-    siteClient
-        .calls()
-        .call(leader, request, callDeadlineNanos, reply -> onReply(command, leader, reply));
+    Consumer<ReplicaReply> replyCallback = reply -> onReply(command, leader, reply);
+    if (isPacedByCaller) {
+      siteClient.calls().callWithoutWindow(leader, request, callDeadlineNanos, replyCallback);
+    } else {
+      siteClient.calls().call(leader, request, callDeadlineNanos, replyCallback);
+    }
   }
 
   private void onReply(Payload command, Address leader, ReplicaReply reply) {
