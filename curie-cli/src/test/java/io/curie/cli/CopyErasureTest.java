@@ -164,6 +164,37 @@ final class CopyErasureTest {
     execute("erase cases patient --yes --wait 120").assertFailure(1, COPIED_ERROR);
   }
 
+  @Test
+  void copyOfATableThatReusesTheNameOfACopyIsUnrelated() {
+    reuseNameOfCopy();
+    execute("update scratch patient --set invoice=unrelated").assertSuccess();
+    copyTable("scratch", "invoices");
+
+    execute("erase cases patient --yes --wait 120").assertSuccess();
+
+    execute("backup restore-table %s scratch later".formatted(directory.resolve("backups")))
+        .assertSuccess();
+    execute("get later patient").assertSuccess();
+  }
+
+  @Test
+  void copyOfADroppedCopySkipsTheKeysThatAreErasedInTheOriginal() {
+    Path backups = directory.resolve("backups");
+    copyTable("cases", "scratch");
+    copyTable("scratch", "review");
+    execute("backup create " + backups).assertSuccess();
+    execute("table drop scratch --delete-all-records").assertSuccess();
+    execute("table drop review --delete-all-records").assertSuccess();
+    execute("erase cases patient --yes --wait 0").assertSuccess();
+
+    for (String table : List.of("scratch", "review")) {
+      execute("backup restore-table %s %s %2$s".formatted(backups, table)).assertSuccess();
+
+      execute("get %s patient".formatted(table)).assertFailure(3, "does not exist");
+      execute("get %s other".formatted(table)).assertSuccess();
+    }
+  }
+
   /** The copy's record goes to a value file that has too little garbage to be collected. */
   private void writeLargeRecords() {
     var random = new Random(1);

@@ -6,6 +6,7 @@ import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,27 @@ final class LossOfAllSitesTest {
     execute("token enable lab").assertSuccess();
     execute("site rejoin " + backups).assertSuccess();
     assertThat(execute("token list").parseJson().path("state").asText()).isEqualTo("valid");
+  }
+
+  @Test
+  void salvagedSuccessorIsSuspendedOnlyIfTheClusterAcceptsNoPredecessor() throws IOException {
+    execute("token create lab --role read").assertSuccess();
+    execute("verify --wait 120").assertSuccess();
+    cluster.kill(cluster.listNodes(1));
+    String token = execute("token rotate lab --grace-hours 0").assertSuccess().output();
+    Path tokenFile = Files.writeString(directory.resolve("token"), token);
+    execute("site salvage --yes " + backups).assertSuccess();
+    cluster.wipe(cluster.listNodes(0));
+    cluster.restart(cluster.listNodes(1));
+    execute("verify --wait 120").assertSuccess();
+    execute("get cases k --token-file " + tokenFile).assertFailure(1, "unknown");
+
+    execute("site rejoin " + backups).assertSuccess();
+
+    execute("get cases k --token-file " + tokenFile).assertSuccess();
+    wipeAllSites();
+    execute("site rejoin " + backups).assertSuccess();
+    execute("get cases k --token-file " + tokenFile).assertFailure(1, "suspended");
   }
 
   private void wipeAllSites() throws IOException {

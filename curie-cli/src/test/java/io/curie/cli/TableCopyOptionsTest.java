@@ -51,6 +51,23 @@ final class TableCopyOptionsTest extends TransferFixture {
   }
 
   @Test
+  void recoveredTableIsNoTargetForALaterBackup() {
+    Path backups = directory.resolve("recovered");
+    String command = "backup restore-table %s recovered recovered".formatted(backups);
+    execute("table create recovered --no-require-context").assertSuccess();
+    execute("update recovered k --set age=1").assertSuccess();
+    execute("backup create " + backups).assertSuccess();
+    execute("table drop recovered --delete-all-records").assertSuccess();
+    execute(command).assertSuccess();
+    execute("backup create " + backups).assertSuccess();
+    execute("delete recovered k").assertSuccess();
+
+    execute(command).assertFailure(1, "is not a copy");
+
+    execute("get recovered k").assertFailure(3, "does not exist");
+  }
+
+  @Test
   void existingTargetKeepsItsOptions() throws IOException {
     execute("table create loose --no-require-context").assertSuccess();
     execute("update loose k --set age:=1").assertSuccess();

@@ -295,7 +295,11 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public FormerValues.State pollPurge(FormerValues values) {
     PartitionView state = findState(values.partition());
     if (state != null) {
-      return values.pollPurge(state, services.records(), services.purges());
+      return values.pollPurge(
+          state,
+          services.records(),
+          services.purges(),
+          services.environment().clock().getMonotonicNanos());
     }
     return isPurged(values.partition(), values.key())
         ? FormerValues.State.PURGED

@@ -16,9 +16,11 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.ScanSegment;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Credentials;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,16 +127,29 @@ public record SiteRestore(
         progress.addRows(1, Math.min(1, (double) sentCount.incrementAndGet() / expectedCount));
   }
 
-  /** A token in the backup may have been revoked since, so it must not be valid on admission. */
+  /**
+   * A token in the backup may have been revoked since, so it must not be valid on admission. A
+   * salvage's successor of a valid token is exempt, because the merge also expires that token.
+   */
   void suspendTokens(Manifest manifest) throws IOException {
-    List<Credential> credentials =
-        BackupCatalog.readCatalog(directory, manifest).getCredentials().getAll();
-    for (List<Credential> batch : Lists.partition(credentials, SUSPENSION_BATCH_SIZE)) {
-      List<String> hashes = batch.stream().map(Credential::tokenHash).toList();
-      site.send(
-          ApiRequest.administer(
-              AdminOperation.CREDENTIAL_SUSPEND,
-              Map.of("vector", manifest.vector(), "token_hashes", hashes)));
+    Credentials credentials = BackupCatalog.readCatalog(directory, manifest).getCredentials();
+    Map<List<String>, List<String>> hashesByLineages = new HashMap<>();
+    for (Credential credential : credentials.getAll()) {
+      List<String> lineages =
+          manifest.salvage() == null ? List.of() : credentials.listInheritedLineages(credential);
+      hashesByLineages
+          .computeIfAbsent(lineages, _ -> new ArrayList<>())
+          .add(credential.tokenHash());
+    }
+    for (var group : hashesByLineages.entrySet()) {
+      for (List<String> hashes : Lists.partition(group.getValue(), SUSPENSION_BATCH_SIZE)) {
+        Map<String, Object> arguments =
+            new HashMap<>(Map.of("vector", manifest.vector(), "token_hashes", hashes));
+        if (!group.getKey().isEmpty()) {
+          arguments.put("lineages", group.getKey());
+        }
+        site.send(ApiRequest.administer(AdminOperation.CREDENTIAL_SUSPEND, arguments));
+      }
     }
   }
 

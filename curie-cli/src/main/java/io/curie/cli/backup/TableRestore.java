@@ -16,12 +16,14 @@ import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies records from a backup into another table, as new writes that keep their types and
- * conflicts. It skips the keys that are erased now, and is safe to repeat.
+ * conflicts. It skips the keys that are erased now in that table or in one that it had copied, and
+ * is safe to repeat.
  */
 public final class TableRestore {
 
@@ -61,6 +64,14 @@ public final class TableRestore {
   /** Likewise, by field. */
   private volatile @Nullable Map<String, String> fieldTypes;
 
+  /** The source table, and the tables whose records it had copied at the time of the backup. */
+  private final Set<String> origins = new ConcurrentSkipListSet<>();
+
+  /**
+   * Null if the backup lacks the source's definition, so that {@link #origins} may be incomplete.
+   */
+  private volatile @Nullable String backupId;
+
   /** Creates a restore for one use. Both clients are connected to the same site. */
   public TableRestore(
       ApiClient site, CurieClient client, BackupDirectory directory, Consumer<String> remarks) {
@@ -74,12 +85,16 @@ public final class TableRestore {
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
     var writer = new ContentWriter(client, targetTable, WritePolicy.DEFAULT, /* isDryRun= */ false);
+    Catalog catalog = BackupCatalog.readCatalog(directory, manifest);
+    // A salvage may lack the definition.
+    Catalog.Table source = catalog.findTable(sourceTable);
+    backupId = source == null ? null : manifest.id();
+    origins.add(sourceTable);
+    origins.addAll(catalog.listOrigins(sourceTable));
     JsonNode target = findTable(targetTable);
     if (target != null) {
       checkTarget(manifest, sourceTable, targetTable);
     }
-    // A salvage may lack the definition.
-    Catalog.Table source = BackupCatalog.readCatalog(directory, manifest).findTable(sourceTable);
     if (source != null) {
       selectOptions(source, target);
     }
@@ -89,17 +104,26 @@ public final class TableRestore {
             forEachBatch(reader, sourceTable, batch -> writeBatch(batch, targetTable, writer)));
     if (isTableDeclared) {
       declareTable(targetTable, /* isComplete= */ true);
-      markCopy(sourceTable, targetTable, /* isRunning= */ false);
+      markCopy(targetTable, /* isRunning= */ false);
     }
     return Objects.requireNonNull(counts.get());
   }
 
-  private void markCopy(String sourceTable, String targetTable, boolean isRunning)
+  private void markCopy(String targetTable, boolean isRunning) throws IOException {
+    for (String origin : origins) {
+      sendMark(origin, targetTable, Map.of("is_running", isRunning));
+    }
+  }
+
+  private void sendMark(String sourceTable, String targetTable, Map<String, Boolean> flags)
       throws IOException {
-    site.send(
-        ApiRequest.administer(
-            AdminOperation.TABLE_MARK_COPY,
-            Map.of("table", targetTable, "source", sourceTable, "is_running", isRunning)));
+    Map<String, Object> arguments = new HashMap<>(flags);
+    arguments.put("table", targetTable);
+    arguments.put("source", sourceTable);
+    if (backupId != null) {
+      arguments.put("backup", backupId);
+    }
+    site.send(ApiRequest.administer(AdminOperation.TABLE_MARK_COPY, arguments));
   }
 
   private @Nullable JsonNode findTable(String name) throws IOException {
@@ -143,10 +167,7 @@ public final class TableRestore {
   private void checkTarget(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
     if (targetTable.equals(sourceTable)) {
-      site.send(
-          ApiRequest.administer(
-              AdminOperation.TABLE_MARK_COPY,
-              Map.of("table", targetTable, "source", sourceTable, "requires_mark", true)));
+      sendMark(sourceTable, targetTable, Map.of("requires_mark", true));
     }
     var foreignCount = new LongAdder();
     site.forEachPage(
@@ -218,7 +239,7 @@ public final class TableRestore {
 
     if (!isTableDeclared) {
       declareTable(targetTable, /* isComplete= */ false);
-      markCopy(batch.getFirst().key().getTable(), targetTable, /* isRunning= */ true);
+      markCopy(targetTable, /* isRunning= */ true);
       isTableDeclared = true;
     }
     Set<String> erasedKeys = findErasedKeys(batch);
@@ -270,11 +291,14 @@ public final class TableRestore {
 
   private Set<String> findErasedKeys(List<KeyedRecord> batch) throws IOException {
     List<String> keys = listKeys(batch);
-    Map<String, ?> arguments = Map.of("table", batch.getFirst().key().getTable(), "keys", keys);
     Set<String> erasedKeys = new HashSet<>();
-    site.send(ApiRequest.administer(AdminOperation.ERASURE_FILTER, arguments))
-        .path("keys")
-        .forEach(key -> erasedKeys.add(key.asText()));
+    for (String origin : origins) {
+      site.send(
+              ApiRequest.administer(
+                  AdminOperation.ERASURE_FILTER, Map.of("table", origin, "keys", keys)))
+          .path("keys")
+          .forEach(key -> erasedKeys.add(key.asText()));
+    }
     return erasedKeys;
   }
 }

@@ -15,11 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The values that a copy by {@code restore-table} may have had for a {@code key} that is not erased
  * there. A purge removes them from the files once no record or history holds them.
  *
- * @param generation that of the table's last such copy
  * @param formerWrites null unless the table has since been created again, after these writes
  */
-public record FormerValues(
-    int partition, RecordKey key, int generation, @Nullable VersionVector formerWrites) {
+public record FormerValues(int partition, RecordKey key, @Nullable VersionVector formerWrites) {
   /** Where one shard has the values. */
   public enum State {
     /** The record or its history may have them, so that only an erasure removes them. */
@@ -29,7 +27,8 @@ public record FormerValues(
   }
 
   /** Returns the state in the shard of {@code replica}, and requests the purge that it needs. */
-  public State pollPurge(PartitionView replica, RecordStore records, PurgeQueue queue) {
+  public State pollPurge(
+      PartitionView replica, RecordStore records, PurgeQueue queue, long nowNanos) {
     CrdtRecord record = records.get(partition, key);
     if (mayHoldCopiedValues(record, replica) || hasCopiedHistory(records, replica)) {
       queue.forgetFormerValues(key);
@@ -41,15 +40,15 @@ public record FormerValues(
     if (!queue.hasRequested(this)) {
       // A tombstone or a floor has the sums of counters until it is pruned.
       boolean isPruned = record.isPresent() ? !record.hasPruningCandidates() : record.isEmpty();
-      if (isPruned && queue.tryAddFormerValues(this)) {
+      if (isPruned && queue.tryAddFormerValues(this, nowNanos)) {
         records.discardFormerValues(partition, key);
       }
       return State.PURGING;
     }
-    return queue.contains(partition, key) ? State.PURGING : State.PURGED;
+    return queue.pollRequest(this, nowNanos);
   }
 
-  /** A rejoin can add a retired site's writes to a generation that has begun without them. */
+  /** A rejoin can add a retired site's writes to a table that was created again without them. */
   private boolean mayHoldCopiedValues(CrdtRecord record, PartitionView replica) {
     return record.isPresent()
         && (!isReused()

@@ -7,6 +7,7 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,6 +32,12 @@ public final class PurgeQueue {
   private static final int MAX_SCOPE_KEY_COUNT = 64;
   private static final int MAX_FORMER_VALUES_COUNT = 1024;
 
+  /** A request that is not polled for this long counts as abandoned. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMinutes(5);
+
+  /** A purge of {@code values}, which another request may evict from {@code expiryNanos} on. */
+  private record Request(FormerValues values, long expiryNanos) {}
+
   /** The erased records of a partition whose data may be in the files. */
   private static final class Scope {
     final Set<RecordKey> keys = new HashSet<>();
@@ -47,7 +54,7 @@ public final class PurgeQueue {
   private final Deque<Map<Integer, Scope>> batches = new ArrayDeque<>();
 
   /** The latest requests that still stand. One that is forgotten costs another purge. */
-  private final SequencedMap<RecordKey, FormerValues> formerValues = new LinkedHashMap<>();
+  private final SequencedMap<RecordKey, Request> formerValues = new LinkedHashMap<>();
 
   private long requestCount;
 
@@ -78,28 +85,48 @@ public final class PurgeQueue {
   }
 
   /** Requests the purge of {@code values}, and returns false if too many of them wait already. */
-  boolean tryAddFormerValues(FormerValues values) {
+  boolean tryAddFormerValues(FormerValues values, long nowNanos) {
+    formerValues.remove(values.key());
+    if (formerValues.size() >= MAX_FORMER_VALUES_COUNT && !tryEvictRequest(nowNanos)) {
+      return false;
+    }
     Scope scope = openScope(values.partition());
     if (scope.unerasedKeys.size() >= MAX_FORMER_VALUES_COUNT) {
       return false;
     }
     scope.unerasedKeys.add(values.key());
-    formerValues.putLast(values.key(), values);
-    if (formerValues.size() > MAX_FORMER_VALUES_COUNT) {
-      formerValues.pollFirstEntry();
-    }
+    formerValues.putLast(values.key(), new Request(values, nowNanos + POLL_TIMEOUT.toNanos()));
     return true;
+  }
+
+  /** Keeps the unanswered requests, so that a client that polls many keys in turn progresses. */
+  private boolean tryEvictRequest(long nowNanos) {
+    return formerValues.values().stream()
+        .filter(request -> nowNanos - request.expiryNanos() >= 0)
+        .findFirst()
+        .map(request -> formerValues.remove(request.values().key()))
+        .isPresent();
   }
 
   /** Returns whether a purge of {@code values} was requested after they were last logged. */
   boolean hasRequested(FormerValues values) {
-    return values.equals(formerValues.get(values.key()));
+    Request request = formerValues.get(values.key());
+    return request != null && request.values().equals(values);
+  }
+
+  /** Returns the state of {@code values}, for which {@link #hasRequested} must be true. */
+  FormerValues.State pollRequest(FormerValues values, long nowNanos) {
+    boolean isPurging = contains(values.partition(), values.key());
+    long expiryNanos = nowNanos + (isPurging ? POLL_TIMEOUT.toNanos() : 0);
+    formerValues.putLast(values.key(), new Request(values, expiryNanos));
+    return isPurging ? FormerValues.State.PURGING : FormerValues.State.PURGED;
   }
 
   /** Reports that the log holds a change of {@code key}, which is not erased. */
   public void recordLoggedKey(RecordKey key) {
     if (!formerValues.isEmpty()) {
-      formerValues.computeIfPresent(key, (_, values) -> values.isReused() ? values : null);
+      formerValues.computeIfPresent(
+          key, (_, request) -> request.values().isReused() ? request : null);
     }
   }
 
@@ -109,7 +136,7 @@ public final class PurgeQueue {
 
   /** Reports that any record of {@code partition} may have changed. */
   public void forgetFormerValues(int partition) {
-    formerValues.values().removeIf(values -> values.partition() == partition);
+    formerValues.values().removeIf(request -> request.values().partition() == partition);
   }
 
   /** Returns the store keys of the {@link FormerValues} of the latest batch. */

@@ -12,6 +12,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.CopyMark;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.record.GetService;
 import io.curie.shard.rpc.Scatter;
@@ -22,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Reads and changes the definitions in the catalog. A request that changes nothing writes nothing,
@@ -167,30 +169,47 @@ public final class CatalogService {
 
   /**
    * Records that a table holds records of another one, so that erasures' statuses name it. With
-   * {@code requires_mark}, it only refuses a table that is not a copy yet.
+   * {@code requires_mark}, it only refuses a table that is not yet a copy from that {@code backup}.
    */
   public void markCopy(AdminArguments arguments, Consumer<Response> callback) {
-    arguments.checkNames("table", "source", "is_running", "requires_mark");
+    arguments.checkNames("table", "source", "backup", "is_running", "requires_mark");
     boolean requiresMark = arguments.getFlag("requires_mark");
     String table = arguments.getString("table");
     String source = arguments.getString("source");
     Limits.checkName("source", source);
-    Value definition =
-        arguments.getFlag("is_running") ? Catalog.RUNNING_COPY : Value.from(List.of());
+    var mark =
+        new CopyMark(
+            table,
+            source,
+            arguments.contains("backup")
+                ? Long.toHexString(Catalog.computeDigest(Value.of(arguments.getString("backup"))))
+                : null,
+            arguments.getFlag("is_running") ? CopyMark.State.RUNNING : CopyMark.State.FINISHED);
     withCurrentCatalog(
         callback,
         catalog -> {
           catalog.getTable(table);
-          if (requiresMark && !catalog.isCopy(table)) {
+          List<CopyMark> marks = catalog.listPresentCopyMarks(table);
+          if (requiresMark
+              && marks.stream().map(CopyMark::getKey).noneMatch(mark.getKey()::equals)) {
             throw new CurieException(
                 ErrorCode.PRECONDITION_FAILED,
-                "table %s exists, and is not a copy; choose an unused name".formatted(table));
+                "table %s exists, and is not a copy from this backup; choose an unused name"
+                    .formatted(table));
           }
-          String key = Catalog.getCopyKey(table, source, catalog.getGeneration(table));
-          applyChanges(
-              requiresMark ? List.of() : List.of(CatalogChange.put(key, definition)),
-              Map.of(),
-              callback);
+          // A copy that finishes also ends an interrupted one from another backup.
+          Stream<CopyMark> runningMarks =
+              marks.stream()
+                  .filter(
+                      other ->
+                          other.source().equals(source) && other.state() == CopyMark.State.RUNNING);
+          List<CatalogChange> changes =
+              Stream.concat(Stream.of(mark), runningMarks)
+                  .map(CopyMark::getKey)
+                  .distinct()
+                  .map(key -> CatalogChange.put(key, mark.state().toDefinition()))
+                  .toList();
+          applyChanges(requiresMark ? List.of() : changes, Map.of(), callback);
         });
   }
 

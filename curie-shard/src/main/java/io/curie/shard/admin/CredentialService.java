@@ -420,8 +420,18 @@ public final class CredentialService {
   }
 
   /** A restore cannot revive a token that the site holds anyway. */
-  private static Plan planSuspension(Credentials current, AdminArguments arguments) {
-    arguments.checkNames("vector", "token_hashes");
+  private Plan planSuspension(Credentials current, AdminArguments arguments) {
+    arguments.checkNames("vector", "token_hashes", "lineages");
+    List<String> lineages =
+        arguments.contains("lineages") ? arguments.getStrings("lineages") : List.of();
+    // A revocation of these successors would also have ended the valid tokens of their lineages.
+    if (!lineages.isEmpty()
+        && lineages.stream()
+            .allMatch(
+                lineage ->
+                    current.hasValidToken(lineage, directory.getLayout(), clock.getWallMillis()))) {
+      return new Plan(List.of(), Map.of());
+    }
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     List<Integer> actors = IntStream.range(0, vector.size()).mapToObj(vector::getActor).toList();
     Value definition = Value.from(actors);

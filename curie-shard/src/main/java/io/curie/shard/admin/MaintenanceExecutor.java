@@ -99,8 +99,7 @@ public record MaintenanceExecutor(
   public void purgeFormerValues(
       ReplicaRequest.PurgeFormerValues request, Consumer<ReplicaReply> callback) {
     PartitionKey key = request.key();
-    var values =
-        new FormerValues(key.partition(), key.key(), request.generation(), request.formerWrites());
+    var values = new FormerValues(key.partition(), key.key(), request.formerWrites());
     checkAfterBarrier(
         key,
         () ->

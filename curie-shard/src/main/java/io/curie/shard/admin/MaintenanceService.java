@@ -20,6 +20,7 @@ import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.CopyMark;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.ReplicaReply;
@@ -261,18 +262,16 @@ public record MaintenanceService(
     }
     Catalog catalog = catalogs.get();
     String table = key.key().getTable();
-    Catalog.CopyMark mark = catalog.findLastCopyMark(table, source);
-    boolean isReused = mark != null && mark.generation() < catalog.getGeneration(table);
+    CopyMark.State state = catalog.findCopyState(table, source);
+    boolean isReused = state == CopyMark.State.FORMER;
     // A running copy may have checked the key before its erasure, and write it later.
-    if (mark == null || (mark.isRunning() && !isReused && catalog.findTable(table) != null)) {
+    if (state == null || (state == CopyMark.State.RUNNING && catalog.findTable(table) != null)) {
       respondWithStatus(NOT_ERASED, Set.of(), key, callback);
     } else {
       checkPurge(
           key,
           new ReplicaRequest.PurgeFormerValues(
-              key,
-              mark.generation(),
-              isReused ? catalog.getFormerWrites(table).getSequences(key.partition()) : null),
+              key, isReused ? catalog.getFormerWrites(table).getSequences(key.partition()) : null),
           callback);
     }
   }

@@ -6,6 +6,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.CopyMark;
 import io.curie.shard.catalog.FormerWrites;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -34,15 +35,14 @@ record TableRecreation(
     Consumer<Response> callback) {
   void start(Catalog catalog) {
     List<String> keys = catalog.listDroppedKeys(table.name());
+    boolean isCopy = !catalog.listPresentCopyMarks(table.name()).isEmpty();
     catalogService.readContexts(
         keys,
         callback,
         contexts ->
             drops
                 .barrier()
-                .awaitExchange(
-                    isUnused ->
-                        readFormerWrites(keys, contexts, isUnused, catalog.isCopy(table.name()))));
+                .awaitExchange(isUnused -> readFormerWrites(keys, contexts, isUnused, isCopy)));
   }
 
   /**
@@ -89,11 +89,16 @@ record TableRecreation(
               && keys.containsAll(catalog.listDroppedKeys(table.name()))) {
             // They precede the removal of the history's option, which a repeated request tests.
             List<CatalogChange> changes = new ArrayList<>(firstChanges);
-            if (isUnused && !firstChanges.isEmpty() && catalog.isCopy(table.name())) {
-              int generation = catalog.getGeneration(table.name()) + 1;
-              changes.add(
-                  CatalogChange.put(
-                      Catalog.getGenerationKey(table.name(), generation), Value.from(List.of())));
+            if (isUnused) {
+              // The contexts preserve the mark of a concurrent copy.
+              catalog.listPresentCopyMarks(table.name()).stream()
+                  .map(CopyMark::getKey)
+                  .filter(contexts::containsKey)
+                  .map(
+                      key ->
+                          CatalogChange.put(key, CopyMark.State.FORMER.toDefinition())
+                              .withContext(contexts.get(key)))
+                  .forEach(changes::add);
             }
             changes.addAll(listChanges(catalog, contexts, isUnused));
             catalogService.applyChanges(changes, callback);

@@ -17,6 +17,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +37,7 @@ import org.slf4j.LoggerFactory;
  * former_writes/TABLE [{@link FormerWrites}]
  * former/TABLE      [actor, ...]
  * retention/TABLE/DAYS []
- * copy/TABLE/SOURCE[/GENERATION] [], or {@link #RUNNING_COPY}
- * generation/TABLE/N []
+ * copy/TABLE/SOURCE[/BACKUP] [], or the name of another {@link CopyMark.State}
  * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
  * </pre>
@@ -68,12 +70,6 @@ public final class Catalog {
     }
   }
 
-  /** States that a {@code generation} of {@code table} has received records of {@code source}. */
-  public record CopyMark(String table, String source, int generation, boolean isRunning) {}
-
-  /** Marks a copy that may receive further records. */
-  public static final Value RUNNING_COPY = Value.from(List.of("running"));
-
   public static final String DEFINITION_FIELD = "definition";
 
   /** A copy of the definition, which survives a concurrent deletion but yields to a replacement. */
@@ -98,7 +94,6 @@ public final class Catalog {
   private final Map<String, List<Integer>> formerActorsByTable = new HashMap<>();
   private final Map<String, FormerWrites> formerWritesByTable = new HashMap<>();
   private final Map<String, Integer> maxHistoryDaysByTable = new HashMap<>();
-  private final Map<String, Integer> generationsByTable = new HashMap<>();
   private final List<CopyMark> copyMarks = new ArrayList<>();
   private final List<String> droppedTables = new ArrayList<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
@@ -116,7 +111,7 @@ public final class Catalog {
   /**
    * Returns the definitions in the record {@code key}. Of concurrent ones, all credentials and
    * former writes apply, a table requires contexts if any declaration does, a creation defeats a
-   * drop, and otherwise the displayed one applies.
+   * drop, a copy has the greatest state, and otherwise the displayed one applies.
    */
   public static Map<String, Value> listDefinitions(String key, RecordBody body) {
     List<Value> candidates =
@@ -129,8 +124,12 @@ public final class Catalog {
         definitions.put(key + VALUE_SEPARATOR + candidates.indexOf(candidate), candidate);
       } else if (candidate.equals(RECREATED) && key.startsWith(getDropKey(""))) {
         definitions.put(key, candidate);
-      } else if (candidate.equals(RUNNING_COPY) && key.startsWith("copy/")) {
-        definitions.put(key, candidate);
+      } else if (key.startsWith("copy/")) {
+        definitions.merge(
+            key,
+            candidate,
+            BinaryOperator.maxBy(
+                Comparator.comparing(value -> CopyMark.State.parse(value.asList()))));
       } else if (key.startsWith(getTableKey("")) && candidate.asList().getFirst().asBoolean()) {
         definitions.put(key, candidate);
       }
@@ -184,8 +183,7 @@ public final class Catalog {
       case "copy" ->
           copyMarks.add(
               new CopyMark(
-                  key[1], key[2], key.length > 3 ? Integer.parseInt(key[3]) : 0, !items.isEmpty()));
-      case "generation" -> generationsByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
+                  key[1], key[2], key.length > 3 ? key[3] : null, CopyMark.State.parse(items)));
       case "index" -> addIndex(key[1], key[2], toStrings(items));
       case ServingIndexes.KIND -> servingIndexes.addDefinition(recordKey, items);
       default -> credentials.addDefinition(recordKey, items);
@@ -237,6 +235,7 @@ public final class Catalog {
     List<String> keys = new ArrayList<>();
     listIndexes(table).forEach(index -> keys.add(getIndexKey(table, index.name())));
     keys.addAll(listOptionKeys(table));
+    listPresentCopyMarks(table).forEach(mark -> keys.add(mark.getKey()));
     keys.addAll(List.of(getFormerWritesKey(table), getTableKey(table), getDropKey(table)));
     return keys;
   }
@@ -254,7 +253,9 @@ public final class Catalog {
     List<String> found = new ArrayList<>(List.of(table));
     for (int index = 0; index < found.size(); index++) {
       for (CopyMark mark : copyMarks) {
-        if (mark.source().equals(found.get(index)) && !found.contains(mark.table())) {
+        if (mark.source().equals(found.get(index))
+            && (index == 0 || mark.omitsOrigins())
+            && !found.contains(mark.table())) {
           found.add(mark.table());
         }
       }
@@ -262,19 +263,35 @@ public final class Catalog {
     return found.stream().skip(1).toList();
   }
 
-  /** Returns the last copy into {@code table} of {@code source} or of its copies. */
-  public @Nullable CopyMark findLastCopyMark(String table, String source) {
+  /**
+   * Returns the greatest state of the copies into {@code table} of {@code source} or its copies.
+   */
+  public CopyMark.@Nullable State findCopyState(String table, String source) {
     List<String> copies = listCopies(source);
     return copyMarks.stream()
         .filter(mark -> mark.table().equals(table))
-        .filter(mark -> mark.source().equals(source) || copies.contains(mark.source()))
-        .max(Comparator.comparingInt(CopyMark::generation).thenComparing(CopyMark::isRunning))
+        .filter(
+            mark ->
+                mark.source().equals(source)
+                    || (mark.omitsOrigins() && copies.contains(mark.source())))
+        .map(CopyMark::state)
+        .max(Comparator.naturalOrder())
         .orElse(null);
   }
 
-  /** Returns how often a copy named {@code table} was empty in all sites, and created again. */
-  public int getGeneration(String table) {
-    return generationsByTable.getOrDefault(table, 0);
+  /** Returns the tables whose records the present {@code table} has copied, also indirectly. */
+  public Set<String> listOrigins(String table) {
+    Set<String> origins = new TreeSet<>();
+    for (CopyMark mark : listPresentCopyMarks(table)) {
+      origins.add(mark.source());
+      if (mark.omitsOrigins()) {
+        copyMarks.stream()
+            .map(CopyMark::source)
+            .filter(source -> listCopies(source).contains(mark.source()))
+            .forEach(origins::add);
+      }
+    }
+    return origins;
   }
 
   /** Returns {@link Table#formerWrites}, also of a dropped table. */
@@ -282,10 +299,11 @@ public final class Catalog {
     return formerWritesByTable.getOrDefault(table, FormerWrites.NONE);
   }
 
-  /** Returns whether the present generation of {@code table} is a copy of any table. */
-  public boolean isCopy(String table) {
+  /** Returns the marks of {@code table}, except those of its dropped predecessors. */
+  public List<CopyMark> listPresentCopyMarks(String table) {
     return copyMarks.stream()
-        .anyMatch(mark -> mark.table().equals(table) && mark.generation() == getGeneration(table));
+        .filter(mark -> mark.table().equals(table) && mark.state() != CopyMark.State.FORMER)
+        .toList();
   }
 
   public List<IndexDefinition> listIndexes(String table) {
@@ -344,14 +362,6 @@ public final class Catalog {
 
   public static String getRetentionKey(Table table, int days) {
     return "retention/" + table.name() + "/" + days;
-  }
-
-  public static String getGenerationKey(String table, int generation) {
-    return "generation/" + table + "/" + generation;
-  }
-
-  public static String getCopyKey(String table, String source, int generation) {
-    return "copy/" + table + "/" + source + (generation == 0 ? "" : "/" + generation);
   }
 
   public static String getDropKey(String table) {

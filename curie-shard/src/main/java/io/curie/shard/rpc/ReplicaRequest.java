@@ -303,7 +303,7 @@ public sealed interface ReplicaRequest {
    * requests. The reply may also be {@link ReplicaReply.ValuesHeld}.
    */
   @Tag(151)
-  record PurgeFormerValues(PartitionKey key, int generation, @Nullable VersionVector formerWrites)
+  record PurgeFormerValues(PartitionKey key, @Nullable VersionVector formerWrites)
       implements ReplicaRequest {}
 
   /** Stops the shard's replicas for a salvage; {@link ReplicaReply.Stopped}. */
