@@ -39,6 +39,11 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Backups, history and reverts
 
+- A suspended `restore-table` whose target is dropped and created again can write into the new table, whose records count as unrelated until it ends. Of two runs from one source into one table, the first to end clears `running` for both. A salvage without the catalog names no [origins](bugs/copy-marks-lack-origins.md), so its copy skips only the source's own erased keys.
+- `erasure.status` with `source` does not check that the key is erased there, so any such request starts a purge, and may expire a reused table's cursors.
+- `restore-table` refuses its source's name after a drop and a new creation, for example with indexes. A repetition clears the target's equal `field_types` first, so an interruption leaves it without them.
+- Seen twice: a `backup assist` that started as `create` ended was still waiting after 20 s. The second attempt of `backup create` has not been triggered on real nodes.
+- Seen once: `site retire` after a rejoin, which had left nothing to retire, said "stop that site first" about the live site.
 - The hidden history rows of a restore that 0.3.0 aborted stay until they expire, and [could become visible](bugs/aborted-restore-leaves-history.md) if another branch gets their dots.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
@@ -47,6 +52,7 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Disks, memory and replication
 
+- A node that runs with a full disk cannot replace a `final` marker, so a later restore in place with `chmod -R` may go unnoticed.
 - A bad block halts the whole process, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) keeps halting. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. A failed read ends the scan of `KeyFilter` until the restart, which only slows reads of absent keys.
 - One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
