@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The point after which two copies of a partition hold different deltas under the same dots of one
@@ -45,6 +48,31 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
       frontier = fork.rename(frontier);
     }
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
+  }
+
+  /**
+   * Returns {@code record} with {@code renamer} applied to the values of its registers, for values
+   * that contain dots. A value that {@code other} has too is not changed.
+   */
+  public static CrdtRecord renameValues(
+      CrdtRecord record, CrdtRecord other, UnaryOperator<Value> renamer) {
+    List<Entry> otherEntries = other.listStoredEntries();
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry : record.listStoredEntries()) {
+      if (entry.getKind() != EntryKey.REGISTER
+          || otherEntries.stream()
+              .anyMatch(each -> each.hasSameId(entry) && each.hasSameValue(entry))) {
+        entries.add(entry);
+      } else {
+        var value = new ByteWriter();
+        renamer.apply(FieldChanges.decodeValue(entry)).encode(value);
+        entries.add(
+            Entry.of(entry.copyPrefix(entry.keyLength()), value.toByteArray(), entry.stamp())
+                .withOrdinal(entry.ordinal()));
+      }
+    }
+    RecordDiff diff = RecordDiff.create(entries, record.getFrontier(), VersionVector.EMPTY);
+    return CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, record.getFrontier());
   }
 
   /** Returns {@code record} without the entries whose dot {@code isRemoved}, or the same one. */

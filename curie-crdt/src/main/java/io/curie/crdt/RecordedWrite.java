@@ -173,13 +173,20 @@ public record RecordedWrite(
     return operation != Operation.REVERT && job.equals(author.job());
   }
 
+  /** Returns this write as one of no job, which every revert treats as another writer's edit. */
+  public RecordedWrite withoutJob() {
+    var writer = new Author(author.token(), author.user(), /* job= */ null);
+    return new RecordedWrite(
+        actor, sequences, timeMillis, retentionDays, writer, operation, effect);
+  }
+
   /** Returns the dot that the write's site gave this entry. */
   Dot getWrittenDot() {
     return new Dot(actor, sequences.get(actor));
   }
 
   /** Returns whether the site had applied {@code dot}, under any name, when it made this write. */
-  boolean hasObserved(Dot dot) {
+  public boolean hasObserved(Dot dot) {
     for (int index = 0; index < sequences.size(); index++) {
       if (sequences.getCounter(index) >= dot.sequence()
           && Actor.isSameWriter(sequences.getActor(index), dot.actor())) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryAccessTest {
   @Test
@@ -85,6 +86,30 @@ final class HistoryAccessTest {
     discardRegion(south, "north");
     south.update("secret", builder().set("note", "written in the south"));
     north.converge(south);
+
+    assertThat(north.listEntries(limitToNorth("region")))
+        .map(HistoryEntry::job)
+        .doesNotContain("secret");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an entry of version 4 records no discard, and an assignment removes the record's",
+      withExceptions = AssertionError.class)
+  void hidesVersion4WritesThatFollowedADiscardAfterAnAssignment() {
+    var north = new HistoryReplica(0);
+    var south = new HistoryReplica(1);
+    north.isVersion4 = true;
+    south.isVersion4 = true;
+    north.update("create", builder().set("region", "north"));
+    south.update("create", builder().set("region", "south"));
+    north.converge(south);
+    discardRegion(north, "south");
+    discardRegion(south, "north");
+    south.update("secret", builder().set("note", "written in the south"));
+    north.converge(south);
+    north.isVersion4 = false;
+    north.update("assign", builder().set("region", "north"));
 
     assertThat(north.listEntries(limitToNorth("region")))
         .map(HistoryEntry::job)

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,25 @@ public final class SiteClock implements Clock {
     }
     long siteMillis = originMillis + getMonotonicMillis();
     return Math.abs(nodeMillis - siteMillis) <= TOLERANCE.toMillis() ? nodeMillis : siteMillis;
+  }
+
+  /**
+   * Returns the time at which tokens are checked, given the node's present time. Before the
+   * confirmation it is the median of the clocks that this node has heard, or the later of two, so
+   * that one slow clock admits no expired token.
+   */
+  public long getTokenCheckMillis(long nodeMillis) {
+    if (originsByNode.isEmpty()) {
+      return correctWallMillis(nodeMillis);
+    }
+    long monotonicMillis = getMonotonicMillis();
+    long[] times =
+        LongStream.concat(
+                LongStream.of(nodeMillis),
+                originsByNode.values().stream().mapToLong(origin -> origin + monotonicMillis))
+            .sorted()
+            .toArray();
+    return times[times.length / 2];
   }
 
   private long getMonotonicMillis() {

@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SiteClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -54,6 +55,33 @@ final class SiteClockTest {
     }
 
     assertThat(clock.getWallMillis()).isEqualTo(getSiteMillis());
+  }
+
+  @Test
+  void slowUnconfirmedClockExtendsNoToken() {
+    offsetMillis = -HOUR_MILLIS;
+    clock.recordNodeTime(2, getSiteMillis());
+
+    assertThat(clock.getTokenCheckMillis(getSiteMillis() + offsetMillis))
+        .isEqualTo(getSiteMillis());
+  }
+
+  @Test
+  void fastClockAmongThreeUnconfirmedOnesExpiresNoToken() {
+    clock.recordNodeTime(2, getSiteMillis() + HOUR_MILLIS);
+    clock.recordNodeTime(3, getSiteMillis());
+
+    assertThat(clock.getTokenCheckMillis(getSiteMillis())).isEqualTo(getSiteMillis());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two clocks do not show which of them is wrong",
+      withExceptions = AssertionError.class)
+  void fastClockAmongTwoUnconfirmedOnesExpiresNoToken() {
+    clock.recordNodeTime(2, getSiteMillis() + HOUR_MILLIS);
+
+    assertThat(clock.getTokenCheckMillis(getSiteMillis())).isEqualTo(getSiteMillis());
   }
 
   private long getSiteMillis() {

@@ -177,7 +177,7 @@ final class ShardHost implements Backend {
 
   @Override
   public long correctWallMillis(long nodeMillis) {
-    return siteClock.correctWallMillis(nodeMillis);
+    return siteClock.getTokenCheckMillis(nodeMillis);
   }
 
   @Override

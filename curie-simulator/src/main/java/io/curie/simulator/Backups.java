@@ -17,6 +17,7 @@ import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.Value;
+import io.curie.shard.catalog.FormerWrites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -209,7 +210,11 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                     merge.getHistoryCoverage(
                         salvage.image().partitions().get(partition).missingHistory())),
                 listRows(
-                    merge, pairRecords(salvage.image(), current, partition), inexactKeyListener)
+                    merge,
+                    FormerWrites.renameSalvagedDots(
+                        pairRecords(salvage.image(), current, partition),
+                        index -> merges.get(index).forks()),
+                    inexactKeyListener)
                     .stream());
           });
     }

@@ -3,10 +3,14 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import io.curie.crdt.RecordKey;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -15,6 +19,7 @@ import io.curie.protocol.RevertPage;
 import io.curie.protocol.RevertResult;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a history ends in one site of three nodes, and what one wrong clock does to that. */
 final class HistoryLifetimeTest {
@@ -286,6 +292,106 @@ final class HistoryLifetimeTest {
     for (String key : keys.subList(0, 2)) {
       assertThat(((HistoryPage) sites.call(0, new ReadHistory(TABLE, key, 1000, null))).entries())
           .hasSize(1);
+    }
+  }
+
+  @Test
+  void revertKeepsAConcurrentDeleteThatPrecedesARecreationOfTheTable() {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    var creation = new Request.PutTable(TABLE, false, null, 30);
+    Request delete =
+        new Attribution(null, JOB).applyTo(new Request.DeleteRecord(TABLE, "case", null, null));
+    sites.call(0, creation);
+    sites.update(0, "case", Update.builder().set("name", "Ada"));
+    sites.runSeconds(5);
+    sites.isolate(1);
+    // The former delete is another writer's edit although it has the job's name.
+    sites.call(0, delete);
+    sites.call(1, delete);
+    new SiteOperator(sites, 0).execute("table.drop", Map.of("table", TABLE));
+    sites.call(0, creation);
+    sites.heal();
+    sites.runSeconds(20);
+
+    var page = (RevertPage) sites.call(0, new RevertJob(TABLE, JOB, false, null, 100, null));
+
+    assertThat(page.results()).singleElement().matches(result -> !result.isChanged());
+    assertThat(sites.awaitConvergence()).isEmpty();
+  }
+
+  @Test
+  void recreationInARolledBackSiteHidesOnlyTheHistoryOfItsBranch() {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    var creation = new Request.PutTable(TABLE, false, null, 30);
+    sites.call(0, creation);
+    sites.update(1, "common", Update.builder().set("name", "Ada"));
+    sites.delete(1, "common");
+    sites.awaitQuiescence();
+    var image = sites.cluster.copySite(1);
+    keys.forEach(key -> sites.update(1, key, Update.builder().set("name", "Eve")));
+    sites.awaitConvergence();
+    sites.isolate(1);
+    sites.cluster.restoreSite(1, image);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    for (int index = 0; index < 40; index++) {
+      sites.update(1, "former" + index, Update.builder().set("name", "Ida"));
+      sites.delete(1, "former" + index);
+    }
+    new SiteOperator(sites, 1).execute("table.drop", Map.of("table", TABLE));
+    sites.call(1, creation);
+
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Salvage salvage = backups.createSalvage(1);
+    sites.cluster.wipeSite(1);
+    sites.heal();
+    assertThat(sites.cluster.startNodes()).isTrue();
+    backups.rejoin(1, salvage);
+    sites.runSeconds(20);
+
+    for (int index = 0; index < 2; index++) {
+      for (String key : Iterables.concat(keys, List.of("common", "former0", "former39"))) {
+        var page = (HistoryPage) sites.call(index, new ReadHistory(TABLE, key, 1000, null));
+        assertThat(page.entries()).as(key).hasSize(keys.contains(key) ? 1 : 0);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.3.0 did not record which writes preceded the creation",
+      withExceptions = AssertionError.class)
+  void tableThatVersion4CreatedAgainInheritsNoHistory() {
+    String key = keys.getFirst();
+    site.update(0, key, Update.builder().set("name", "Ada"));
+    site.delete(0, key);
+    new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
+    site.call(0, new Request.PutTable(TABLE, false, null, 30));
+    var backups = new Backups(site.cluster, new AdminCalls(site.cluster));
+    Backups.Image backup = backups.createBackup(0);
+    // Without this record, the catalog is as a creation by 0.3.0 leaves it.
+    var formerWritesKey = RecordKey.of(Limits.SYSTEM_TABLE, Catalog.getFormerWritesKey(TABLE));
+    backup.partitions().get(Partitioner.SYSTEM_PARTITION).records().remove(formerWritesKey);
+    site.cluster.wipeSite(0);
+    site.cluster.getNodes(0).forEach(SimulatedNode::start);
+    backups.restore(0, backup);
+    site.runSeconds(5);
+
+    assertThat(readHistory(key)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an event time is checked against the leader's unconfirmed clock",
+      withExceptions = AssertionError.class)
+  void slowClockRefusesNoEventTimeIfOnlyTwoNodesStart() {
+    Instant now = Instant.ofEpochMilli(nodes.getFirst().getWallMillis());
+    for (SimulatedNode slowNode : nodes.subList(0, 2)) {
+      nodes.stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::crash);
+      nodes.forEach(node -> node.setClockOffset(Duration.ofDays(node.equals(slowNode) ? -40 : 0)));
+      nodes.subList(0, 2).forEach(SimulatedNode::start);
+      site.runSeconds(20);
+
+      keys.forEach(key -> write(key, null, Update.builder().set("status", 1).eventTime(now)));
     }
   }
 

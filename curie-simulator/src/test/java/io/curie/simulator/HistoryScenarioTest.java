@@ -344,6 +344,44 @@ final class HistoryScenarioTest {
   }
 
   @Test
+  void revertReportsLostEditsThatItsJobHasNotObserved() {
+    startSites(3);
+    sites.update(0, "hot", Update.builder().set("status", "open"));
+    sites.awaitConvergence();
+    Runnable passHistory = dropHistoryMessages();
+    Runnable heal =
+        sites.cluster.getNetwork().cut((from, to) -> (from.site() == 0) != (to.site() == 0));
+    // The job travels by catch-up too, so site 0 never learns its name.
+    for (int index = 0; index < 150; index++) {
+      write(1, "hot", "concurrent", Update.builder().set("status", index));
+    }
+    sites.update(0, "hot", Update.builder().unset("status"));
+    for (int index = 0; index < 150; index++) {
+      sites.update(0, "hot", Update.builder().increment("count", 1));
+    }
+    sites.runSeconds(5);
+    heal.run();
+    sites.awaitConvergence();
+    sites.runSeconds(2);
+    sites.cluster.wipeSite(0);
+    sites.heal();
+    sites.cluster.getNodes(0).forEach(SimulatedNode::start);
+    passHistory.run();
+    sites.runSeconds(10);
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+    sites.runSeconds(20);
+
+    var page =
+        (RevertPage) sites.call(1, new RevertJob(TABLE, "concurrent", true, null, 100, null));
+
+    assertThat(page.cursor()).isNotNull();
+    assertThat(sites.call(1, new RevertJob(TABLE, "concurrent", true, null, 100, page.cursor())))
+        .isInstanceOfSatisfying(
+            Response.Failure.class, failure -> assertThat(failure.message()).contains("is lost"));
+    assertLaterJobIsReverted();
+  }
+
+  @Test
   void rebuiltSiteKnowsWhichJobsAreLost() {
     loseHistory();
     assertLaterJobIsReverted();

@@ -2,6 +2,7 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.crdt.Actor;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.catchup.StagedRows;
@@ -99,15 +100,13 @@ final class HistoryLeader {
     }
   }
 
-  /**
-   * Version 4 did not record whether a rejoin or restore had brought the rows of a gap. It was
-   * about to end the gap of a retired actor without a loss, so nothing of that one counts as
-   * missing.
-   */
   private void adoptGap(HistoryGap gap) {
     if (!isAdopting) {
       isAdopting = true;
-      HistoryGap missing = state.getClosedActors().contains(gap.actor()) ? null : gap;
+      HistoryGap missing =
+          gap.isMissingInVersion4(Actor.getSite(latestEpoch.get().actor()), state.getClosedActors())
+              ? gap
+              : null;
       propose(
           new Command.EndHistoryPull(
               gap, missing, JobSet.ALL, /* isFinal= */ false, null, HistoryIndex.NO_DAY),

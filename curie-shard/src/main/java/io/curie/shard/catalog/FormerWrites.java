@@ -1,12 +1,17 @@
 package io.curie.shard.catalog;
 
+import io.curie.crdt.Fork;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Limits;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +37,42 @@ public record FormerWrites(List<VersionVector> sequencesByPartition) {
       vectors.add(sequences);
     }
     return new FormerWrites(vectors);
+  }
+
+  /**
+   * Returns {@code records} with the salvaged former writes renamed like the dots that they cover.
+   * Otherwise those of a rolled-back site would cover another branch's writes.
+   *
+   * @param forksByPartition the forks of the rejoin
+   */
+  public static <E extends Exception> SalvageMerge.RecordSource<E> renameSalvagedDots(
+      SalvageMerge.RecordSource<E> records, IntFunction<List<Fork>> forksByPartition) {
+    UnaryOperator<Value> renamer =
+        value -> parse(value.asList()).renameDots(forksByPartition).toDefinition();
+    return visitor ->
+        records.forEachKey(
+            (key, salvaged, existing) -> {
+              boolean isFormerWrites =
+                  key.getTable().equals(Limits.SYSTEM_TABLE)
+                      && key.getKey().startsWith(Catalog.getFormerWritesKey(""))
+                      && salvaged.isPresent();
+              visitor.visit(
+                  key,
+                  isFormerWrites ? Fork.renameValues(salvaged, existing, renamer) : salvaged,
+                  existing);
+            });
+  }
+
+  private FormerWrites renameDots(IntFunction<List<Fork>> forksByPartition) {
+    List<VersionVector> renamed = new ArrayList<>();
+    for (int partition = 0; partition < sequencesByPartition.size(); partition++) {
+      VersionVector sequences = sequencesByPartition.get(partition);
+      for (Fork fork : forksByPartition.apply(partition)) {
+        sequences = fork.rename(sequences);
+      }
+      renamed.add(sequences);
+    }
+    return new FormerWrites(renamed);
   }
 
   /** Lists the actors once, because every node holds the result. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
 import io.curie.crdt.HistoryAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RecordedWrite;
@@ -32,8 +33,10 @@ import io.curie.storage.StoreReader;
 import io.curie.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,9 @@ public record HistoryExecutor(
       List<byte[]> values,
       long sizeBytes,
       boolean hasMore) {}
+
+  /** The lost history of a partition. {@code ofJob} may have writes of the reverted job. */
+  private record LostRanges(List<HistoryGap> all, List<HistoryGap> ofJob) {}
 
   public void readRows(
       ReplicaRequest.ReadHistoryRows request, Restriction restriction, ReplicaCall call) {
@@ -132,7 +138,7 @@ public record HistoryExecutor(
       return new Rows(
           record,
           replica.getSequences(),
-          listIncompleteSites(replica, request.scope(), /* job= */ null),
+          listIncompleteSites(replica, request.scope()),
           values,
           sizeBytes,
           hasMore);
@@ -190,33 +196,37 @@ public record HistoryExecutor(
     return RecordedWrite.getDot(row).isCoveredBy(sequences);
   }
 
+  /** Returns the sites whose history may still arrive, or is lost and would not have expired. */
+  private List<String> listIncompleteSites(Partition replica, ReplicaRequest.HistoryScope scope) {
+    return listSites(
+        Stream.concat(
+            replica.getHistory().listGaps().stream(),
+            listLostRanges(replica, scope, /* job= */ null).stream()));
+  }
+
   /**
-   * Returns the sites whose history may still arrive, or is lost and would not have expired. A lost
-   * history counts only if it may be of {@code job}, unless that is null.
+   * Returns the ranges whose history is lost and would not have expired. A range counts only if it
+   * may have writes of {@code job}, unless that is null.
    */
-  private List<String> listIncompleteSites(
+  private List<HistoryGap> listLostRanges(
       Partition replica, ReplicaRequest.HistoryScope scope, @Nullable String job) {
     HistoryView history = replica.getHistory();
     int today = HistoryIndex.getDay(environment.siteClock().getEarliestMillis());
     // A table whose history is turned off keeps its entries for a time that is no longer known.
     int firstDay = scope.retentionDays() == 0 ? 0 : today - scope.retentionDays();
-    return listSites(
-        Stream.concat(
-            history.listGaps().stream().map(HistoryGap::actor),
-            history.listMissingActorsSince(firstDay, job).stream()
-                .filter(actor -> !scope.formerActors().contains(actor))
-                .filter(
-                    actor ->
-                        requireNonNull(history.findMissingRange(actor)).lastSequence()
-                            > scope.formerSequences().get(actor))));
+    return history.listMissingActorsSince(firstDay, job).stream()
+        .filter(actor -> !scope.formerActors().contains(actor))
+        .map(actor -> requireNonNull(history.findMissingRange(actor)))
+        .filter(range -> range.lastSequence() > scope.formerSequences().get(range.actor()))
+        .toList();
   }
 
   private List<String> listPendingSites(Partition replica) {
-    return listSites(replica.getHistory().listGaps().stream().map(HistoryGap::actor));
+    return listSites(replica.getHistory().listGaps().stream());
   }
 
-  private List<String> listSites(Stream<Integer> actors) {
-    return actors.map(actor -> Actor.getSiteName(siteNames, actor)).distinct().toList();
+  private List<String> listSites(Stream<HistoryGap> ranges) {
+    return ranges.map(range -> Actor.getSiteName(siteNames, range.actor())).distinct().toList();
   }
 
   public void planReverts(ReplicaRequest.PlanReverts request, ReplicaCall call) {
@@ -249,21 +259,24 @@ public record HistoryExecutor(
     }
     VersionVector sequences = replica.getSequences();
     long nowMillis = environment.siteClock().getEarliestMillis();
-    List<String> lostSites = listIncompleteSites(replica, request.scope(), request.job());
+    var losses =
+        new LostRanges(
+            listLostRanges(replica, request.scope(), /* job= */ null),
+            listLostRanges(replica, request.scope(), request.job()));
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
     int maxEntryCount =
         (int)
             (environment.tuning().getMemory().getRevertPlanBytes() / RevertPlanner.BYTES_PER_ENTRY);
     call.readOffThread(
-        () -> planRecords(snapshot, request, sequences, lostSites, nowMillis, maxEntryCount), call);
+        () -> planRecords(snapshot, request, sequences, losses, nowMillis, maxEntryCount), call);
   }
 
-  private static ReplicaReply planRecords(
+  private ReplicaReply planRecords(
       StoreReader reader,
       ReplicaRequest.PlanReverts request,
       VersionVector sequences,
-      List<String> lostSites,
+      LostRanges losses,
       long nowMillis,
       int maxEntryCount) {
     int partition = request.partition();
@@ -272,6 +285,7 @@ public record HistoryExecutor(
     boolean hasExpiredWrite =
         index.hasExpiredWrite(
             reader, request.table(), request.scope().formerSequences(), request.job());
+    Set<HistoryGap> unobservedRanges = new LinkedHashSet<>();
     long totalBytes = 0;
     RecordKey key = request.key();
     for (int count = 0; count < request.limit() && totalBytes < PAGE_BYTES; count++) {
@@ -283,23 +297,27 @@ public record HistoryExecutor(
       }
       List<StoredWrite> history = new ArrayList<>();
       long sizeBytes = 0;
+      int writeCount = 0;
       String lastId = "";
       try (StoreCursor cursor = HistoryRows.openCursor(reader, partition, key, null)) {
-        while (history.size() < MAX_REVERT_WRITE_COUNT
+        while (writeCount < MAX_REVERT_WRITE_COUNT
             && sizeBytes < MAX_REVERT_BYTES
             && cursor.next()) {
           CrdtRecord row = HistoryRows.decodeRow(cursor.getValue());
           var stored = StoredWrite.fromRow(row);
           sizeBytes += row.getSizeBytes();
           lastId = stored.write().getId();
-          if (isApplied(row, sequences) && isInScope(row, request.scope())) {
+          if (!isInScope(row, request.scope())) {
+            // A write to the dropped table is not the job's, but can be concurrent with it.
+            history.add(new StoredWrite(stored.write().withoutJob(), stored.dot()));
+          } else if (isApplied(row, sequences)) {
             history.add(stored);
+            writeCount++;
           }
         }
       }
       totalBytes += sizeBytes;
-      boolean isTruncated =
-          history.size() == MAX_REVERT_WRITE_COUNT || sizeBytes >= MAX_REVERT_BYTES;
+      boolean isTruncated = writeCount == MAX_REVERT_WRITE_COUNT || sizeBytes >= MAX_REVERT_BYTES;
       // An expired entry stays stored for up to a day.
       hasExpiredWrite |=
           history.removeIf(
@@ -313,6 +331,9 @@ public record HistoryExecutor(
                 "the record has over %d writes or %d bytes of history since the job's first write"
                     .formatted(MAX_REVERT_WRITE_COUNT, MAX_REVERT_BYTES)));
       } else if (history.stream().anyMatch(stored -> stored.write().belongsTo(request.job()))) {
+        losses.all().stream()
+            .filter(range -> mayHaveLaterEdit(range, history, request.job()))
+            .forEach(unobservedRanges::add);
         CrdtRecord record = RecordStore.read(reader, partition, key);
         results.add(
             RevertPlanner.planRevert(
@@ -323,12 +344,24 @@ public record HistoryExecutor(
     String omission = null;
     if (hasExpiredWrite) {
       omission = "the history of some of the job's writes has expired";
-    } else if (!lostSites.isEmpty()) {
+    } else if (!losses.ofJob().isEmpty()) {
       omission =
           "some history of %s is lost, and may have been the job's"
-              .formatted(String.join(", ", lostSites));
+              .formatted(String.join(", ", listSites(losses.ofJob().stream())));
+    } else if (!unobservedRanges.isEmpty()) {
+      omission =
+          "some history of %s is lost, and may have had later edits of the job's records"
+              .formatted(String.join(", ", listSites(unobservedRanges.stream())));
     }
     return new ReplicaReply.Reverts(results, key, omission, encoded.size());
+  }
+
+  /** Returns whether a write of {@code job} in {@code history} has not observed {@code range}. */
+  private static boolean mayHaveLaterEdit(HistoryGap range, List<StoredWrite> history, String job) {
+    var lastDot = new Dot(range.actor(), range.lastSequence());
+    return history.stream()
+        .map(StoredWrite::write)
+        .anyMatch(write -> write.belongsTo(job) && !write.hasObserved(lastDot));
   }
 
   private static ReplicaReply createUnreadable(int partition) {
