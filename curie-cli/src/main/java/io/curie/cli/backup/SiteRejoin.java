@@ -20,6 +20,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Credentials;
+import io.curie.shard.catalog.FormerWrites;
 import io.curie.support.FileTrees;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
@@ -334,7 +335,12 @@ public final class SiteRejoin {
                               salvage,
                               partition,
                               merges.get(partition),
-                              visitor -> forEachKey(salvage, current, partition, visitor))));
+                              FormerWrites.renameSalvagedDots(
+                                  visitor -> forEachKey(salvage, current, partition, visitor),
+                                  index ->
+                                      merges.containsKey(index)
+                                          ? merges.get(index).forks()
+                                          : List.of()))));
       if (!isMerged) {
         throw new IOException("another rejoin of this incarnation has just ended; repeat this one");
       }
