@@ -215,7 +215,11 @@ final class CounterRevert {
   }
 
   private static RunPoint getIncludedPoint(Entry assignment, Range range) {
-    return Counters.listIncludedFloors(assignment).stream()
+    return getIncludedPoint(Counters.listIncludedFloors(assignment), range);
+  }
+
+  private static RunPoint getIncludedPoint(List<Entry> floors, Range range) {
+    return floors.stream()
         .filter(floor -> Counters.isSameRun(floor, range.total()))
         .map(RunPoint::of)
         .reduce(RunPoint.START, RunPoint::max);
@@ -341,12 +345,15 @@ final class CounterRevert {
       BaseTerms terms = BaseTerms.of(base);
       BigInteger amount =
           Counters.getValue(entries).subtract(Counters.getValue(Counters.removeBases(entries)));
+      List<Entry> floors = listRemovedFloors(base, entries);
       for (Range range : resetRanges) {
-        for (Range common : intersect(range, terms)) {
+        // addRemoved skips a range that one of the floors includes.
+        RunPoint included = getIncludedPoint(floors, range);
+        var rest = new Range(range.total(), range.lower().max(included), range.upper());
+        for (Range common : intersect(rest, terms)) {
           amount = amount.subtract(counter.sumForeignIncrements(common, subtractions));
         }
       }
-      List<Entry> floors = new ArrayList<>();
       for (Entry floor : Counters.collectIdempotentFloors(List.of(base)).values()) {
         Long id = Counters.findIncrementId(floor);
         if (!countedIds.contains(id)) {
@@ -356,6 +363,7 @@ final class CounterRevert {
           amount = amount.subtract(Counters.getAmount(floor));
         }
       }
+      floors.sort(Entry::compareKey);
       assignments.add(Counters.createAssignment(path, amount, floors, omitEventTime(base.stamp())));
     }
     List<Entry> converted = concatenate(applyPlan(totals), assignments.stream().sorted().toList());
@@ -364,6 +372,31 @@ final class CounterRevert {
                 && !Counters.listValues(converted).equals(Counters.listValues(applyPlan(current))))
         ? assignments
         : List.of();
+  }
+
+  /**
+   * Returns floors for the increments that {@code base} sums and {@code entries} have lost. With
+   * them in the base's assignment, the revert of their removal does not add them again. A floor
+   * includes its run from the start, so there is none for a run that the base sums only in part.
+   */
+  private static List<Entry> listRemovedFloors(Entry base, List<Entry> entries) {
+    List<BaseTerms.Span> spans = BaseTerms.of(base).spans();
+    List<Entry> floors = new ArrayList<>();
+    for (Entry included :
+        Entries.filter(Counters.listIncludedFloors(base), Counters::isContinuable)) {
+      List<Entry> run = Counters.listRemainingRun(included, entries);
+      Entry floor = run.isEmpty() ? included : run.getLast();
+      if (floor.isFloor()
+          && spans.stream()
+              .anyMatch(
+                  span ->
+                      span.lower().sequence() == 0
+                          && span.contains(
+                              Counters.getRun(floor), Counters.getLastSequence(floor)))) {
+        floors.add(floor);
+      }
+    }
+    return floors;
   }
 
   private static List<Range> intersect(Range range, BaseTerms terms) {

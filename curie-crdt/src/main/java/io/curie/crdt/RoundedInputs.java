@@ -1,11 +1,16 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Finds the set elements and counters that a form has only parsed as doubles. */
@@ -36,30 +41,38 @@ record RoundedInputs(Baseline baseline, Mutation.Rules rules) {
 
   /** Returns {@code array} with the {@code originals} whose nearest doubles it has instead. */
   private static Value restoreRounded(Value array, List<Value> originals) {
-    Set<BigDecimal> inputs = new TreeSet<>();
+    Multiset<BigDecimal> inputs = TreeMultiset.create();
     for (Value input : array.asList()) {
       if (input instanceof Value.NumberValue number) {
         inputs.add(number.toBigDecimal());
       }
     }
-    List<Value> restored = new ArrayList<>();
-    Set<BigDecimal> replaced = new TreeSet<>();
-    Set<BigDecimal> exact = new TreeSet<>();
-    for (Value original : originals) {
-      BigDecimal number = ((Value.NumberValue) original).toBigDecimal();
-      if (inputs.contains(number)) {
-        exact.add(number);
-      }
-    }
+    Map<BigDecimal, Map<BigDecimal, Value>> originalsByDouble = new TreeMap<>();
     for (Value original : originals) {
       BigDecimal number = ((Value.NumberValue) original).toBigDecimal();
       BigDecimal rounded = CanonicalNumbers.roundToDouble(number);
-      // An input that is an element by itself may just remain after the removal of this one.
-      if (!exact.contains(number) && inputs.contains(rounded) && !exact.contains(rounded)) {
-        restored.add(original);
-        replaced.add(rounded);
+      if (inputs.contains(rounded)
+          && (number.compareTo(rounded) == 0 || !inputs.contains(number))) {
+        originalsByDouble.computeIfAbsent(rounded, _ -> new TreeMap<>()).put(number, original);
       }
     }
+    List<Value> restored = new ArrayList<>();
+    Set<BigDecimal> replaced = new TreeSet<>();
+    originalsByDouble.forEach(
+        (rounded, group) -> {
+          int inputCount = inputs.count(rounded);
+          // An input that is an element by itself may just remain after the removal of the others.
+          if (inputCount == 1 && group.containsKey(rounded)) {
+            return;
+          }
+          if (inputCount < group.size()) {
+            throw CurieException.invalidRequest(
+                "the form omits some of the set elements that have the same nearest double;"
+                    + " send the remaining elements with all their digits");
+          }
+          restored.addAll(group.values());
+          replaced.add(rounded);
+        });
     for (Value input : array.asList()) {
       if (!(input instanceof Value.NumberValue number
           && replaced.contains(number.toBigDecimal()))) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
 final class EventTimeTest {
@@ -408,6 +409,18 @@ final class EventTimeTest {
         assertThat(site.read().fields().get(LAB)).isEqualTo(Value.from(List.of("cough")));
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("A removed element leaves no event time")
+  void redeliveredMessageDoesNotRestoreTheLastRemovedElement() {
+    var site = new Replica(0);
+    send(site, 1, builder().add("lab", "fever"));
+    send(site, 5, builder().remove("lab", "fever"));
+
+    send(site, 1, builder().add("lab", "fever"));
+
+    assertThat(site.read().fields().get(LAB)).isNotEqualTo(Value.from(List.of("fever")));
   }
 
   /** A later null without an event time hides the {@code updates}, and a job removes them all. */

@@ -2,7 +2,9 @@ package io.curie.crdt;
 
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import java.math.BigDecimal;
@@ -10,6 +12,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A form returns a blank value as any blank input, which is no edit. */
 final class FormBlankTest {
@@ -71,6 +74,48 @@ final class FormBlankTest {
         Map.of("id", rounded, "samples", List.of(rounded), "cells", 1L << 53);
 
     assertThat(site.save(builder().form(form), site.getContext()).isEmpty()).isTrue();
+  }
+
+  @Test
+  void untouchedElementsWithOneNearestDoubleWriteNothing() {
+    long rounded = 1L << 53;
+    var site = new Replica(0);
+    site.update(builder().add("samples", rounded, rounded + 1));
+    Map<String, Object> form = Map.of("samples", List.of(rounded, rounded));
+
+    assertThat(site.save(builder().form(form), site.getContext()).isEmpty()).isTrue();
+  }
+
+  @Test
+  void removalOfOneOfTwoElementsWithOneNearestDoubleNeedsAllDigits() {
+    var exact = new BigInteger("12345678901234567890");
+    var rounded = new BigInteger("12345678901234567000");
+    var site = new Replica(0);
+    site.update(builder().add("samples", exact, exact.add(BigInteger.ONE)));
+
+    assertThatThrownBy(
+            () -> site.save(builder().form(Map.of("samples", List.of(rounded))), site.getContext()))
+        .isInstanceOf(CurieException.class)
+        .hasMessageContaining("same nearest double");
+    site.save(builder().form(Map.of("samples", List.of(exact))), site.getContext());
+
+    assertThat(site.read().fields().get(FieldPath.of("samples")))
+        .isEqualTo(Value.from(List.of(exact)));
+  }
+
+  @Test
+  @ExpectedToFail("A context has only the exact fingerprints of set elements")
+  void untouchedFormAddsNoNearestDoubleOfARemovedElement() {
+    var exact = new BigInteger("12345678901234567890");
+    var rounded = new BigInteger("12345678901234567000");
+    var site = new Replica(0);
+    site.update(builder().add("samples", 1, exact));
+    ReadContext context = site.getContext();
+    site.update(builder().remove("samples", exact));
+
+    site.save(builder().form(Map.of("samples", List.of(1, rounded))), context);
+
+    assertThat(site.read().fields().get(FieldPath.of("samples"))).isEqualTo(Value.from(List.of(1)));
   }
 
   private static Value createGroup(Value code, Value taken, String temperature) {

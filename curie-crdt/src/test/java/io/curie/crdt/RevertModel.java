@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The specification of a revert in docs/history.md, for slots that keep their types. It knows only
@@ -78,12 +77,6 @@ final class RevertModel {
             .map(form -> sum | (form.readNumber & ~jobBits))
             .collect(Collectors.toSet());
     return confirmed.isEmpty() ? Set.of(sum) : confirmed;
-  }
-
-  /** Returns whether the values of a counter are those of its assignments. */
-  boolean hasAssignment() {
-    return IntStream.range(0, writes.size())
-        .anyMatch(index -> writes.get(index).kind == Kind.REPLACE && remainsAfterRevert(index));
   }
 
   private boolean isReplacedForm(Write form) {

@@ -410,13 +410,7 @@ final class RevertPropertyTest {
           write(random.nextInt(SITE_COUNT), /* isJob= */ false, /* mayReset= */ false);
           converge(random.nextInt(SITE_COUNT), random.nextInt(SITE_COUNT));
         }
-        Set<Long> values = listConvergedValues();
-        if (model.hasAssignment() || model.listValues(slot).size() <= 1) {
-          assertThat(values).isEqualTo(model.listValues(slot));
-        } else {
-          // The forms have confirmed different removed increments, and a restored number prevails.
-          assertThat(values).isNotEmpty().isSubsetOf(model.listValues(slot));
-        }
+        assertThat(listConvergedValues()).isEqualTo(model.listValues(slot));
       }
     }
 
@@ -440,9 +434,11 @@ final class RevertPropertyTest {
       if (cluster.sites.getFirst().hasWriteOf(JOB)) {
         cluster.sites.getFirst().revert(JOB);
         Set<Long> expected = model.listValues(slot);
-        // The subtraction of a removed counter remains as 0.
-        assertThat(listConvergedValues())
-            .isIn(expected, expected.isEmpty() ? Set.of(0L) : expected);
+        if (expected.isEmpty() && listConvergedValues().equals(Set.of(0L))) {
+          // The subtraction of a removed counter remains as 0 until the revert is repeated.
+          cluster.trace.add("revert " + cluster.sites.getFirst().revert(JOB));
+        }
+        assertThat(listConvergedValues()).isEqualTo(expected);
       }
     }
 

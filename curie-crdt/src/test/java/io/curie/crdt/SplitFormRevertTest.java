@@ -7,9 +7,13 @@ import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The revert of a job that has changed one counter in both sites of a split. */
+/** The revert of a job after one counter has changed in both sites of a split. */
 final class SplitFormRevertTest {
   private static final String JOB = "job";
 
@@ -19,9 +23,9 @@ final class SplitFormRevertTest {
     var west = new HistoryReplica(1);
     east.update(null, builder().increment("count", 76));
     east.converge(west);
-    save(east, builder().increment("count", 55));
-    save(east, builder().form(Map.of("count", 58)));
-    save(west, builder().unset("count"));
+    save(east, JOB, builder().increment("count", 55));
+    save(east, JOB, builder().form(Map.of("count", 58)));
+    save(west, JOB, builder().unset("count"));
     east.converge(west);
 
     west.revert(JOB);
@@ -29,8 +33,52 @@ final class SplitFormRevertTest {
     assertThat(west.getFields()).isEqualTo(Value.from(Map.of("count", 76)));
   }
 
-  private static void save(HistoryReplica site, Update.Builder update) {
+  @ParameterizedTest
+  @CsvSource({"job, other, 0", "other, job, 0", "job, other, 7", "other, job, 7"})
+  void revertsOfAFormAndOfAConcurrentRemovalCountEachIncrementOnce(
+      String firstJob, String secondJob, int unobservedAmount) {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    saveFormsOfUserAndJob(east, west);
+    if (unobservedAmount != 0) {
+      west.update(null, builder().increment("count", unobservedAmount));
+    }
+    save(west, "other", builder().unset("count"));
+    east.converge(west);
+
+    for (int round = 0; round < 2; round++) {
+      east.revert(firstJob);
+      east.revert(secondJob);
+      east.converge(west);
+
+      assertThat(west.getFields()).isEqualTo(Value.from(Map.of("count", 102 + unobservedAmount)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A revert does not restore the base that the job's form has replaced")
+  void removalThatIsConcurrentWithARevertKeepsTheNumberOfAUsersForm() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    saveFormsOfUserAndJob(east, west);
+    east.revert(JOB);
+    save(west, null, builder().unset("count"));
+
+    east.converge(west);
+
+    assertThat(west.getFields()).isEqualTo(Value.from(Map.of("count", 102)));
+  }
+
+  /** Both sites have the count 100, and only {@code east} has the forms with 102 and 142. */
+  private static void saveFormsOfUserAndJob(HistoryReplica east, HistoryReplica west) {
+    east.update(null, builder().increment("count", 100));
+    east.converge(west);
+    save(east, null, builder().form(Map.of("count", 102)));
+    save(east, JOB, builder().form(Map.of("count", 142)));
+  }
+
+  private static void save(HistoryReplica site, @Nullable String job, Update.Builder update) {
     Update built = update.context(new byte[0]).build();
-    site.write(JOB, Mutation.of(built, Protection.TYPES), site.replica.getContext());
+    site.write(job, Mutation.of(built, Protection.TYPES), site.replica.getContext());
   }
 }
