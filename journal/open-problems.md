@@ -49,6 +49,10 @@ None of these has been reproduced with a control, and none has a test.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
 - Seen by a fuzzer: the copy of a conflict with event times displays the same value, but can list the hidden ones in another order, or with another member. `curie check --reverts` runs only one job.
 - Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
+- Seen by fuzzers with two jobs on one counter: both reverts need a repetition if one job removed or set the counter during the other's revert (23 of 900 keys), and a 0 can remain until a second pass. In one key, an early revert decided whether the revert of a concurrent delete restored the other job's increment. `RevertPropertyTest` runs two jobs without resets, and accepts 0 for their absent counter.
+- Seen once each: after a job's form that was concurrent with a user's `unset`, a later user's form kept a removed increment through the revert; after one job removed a counter in two sites and each reverted it, later increments left a conflict until a repetition; and the revert of a discard listed a retraction's hidden objects in another order.
+- In 2 of 900 keys, a record kept `deleted_concurrently` after the revert of the only write that was concurrent with its delete, if a user had incremented it since.
+- By the code, the reverts of two jobs can still [count increments twice](bugs/reverts-of-two-jobs-count-twice.md) if the user's form had read a partly removed run. An increment of the second job that the form had read stays in the first revert's assignment.
 
 ### Disks, memory and replication
 
