@@ -6,7 +6,7 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 
 No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.md#large-runs). These seeds fail a check of availability, not of an answer:
 
-- 10005271 and 12100002 still fail with a [backlog of batches](bugs/batch-backlog-gets-overloaded.md); 10005682 now passes. In 12100002, jitter makes the median single write take 200 to 350 ms while about 14 batches a second arrive. The catalog changes twice a second meanwhile. By the code, each change restarts the waiting batches with a new priority, and one that is restarted after its deadline reports `no_quorum`.
+- 10005271 and 12100002 still fail with a [backlog of batches](bugs/batch-backlog-gets-overloaded.md); 10005682 now passes. In 12100002, jitter makes the median single write take 200 to 350 ms while about 14 batches a second arrive. The catalog changes twice a second meanwhile. By the code, each change restarts the waiting batches with a new priority, and one that is restarted after its deadline reports `no_quorum`. At c8e505a8 both seeds got `overloaded`. `AtomicBatchTest.backlogOfBatchesOnSlowerDisksFailsNoBatch` shows such a backlog; two changes of the catalog a second made that load no worse.
 - 7400007 at 036afd03, 11002067 and 11002593 at 26c83efd, and 6045 at df4c92d8 failed in the same way, and have not run since that fix. 6045 needs `-DrecordHistory=true -DsiteOperationProbability=1`.
 - 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
 
@@ -18,6 +18,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
+- A rejoin that lists too many records passes that check. `SlowMajorityTest` does not assert that it has seen an append of every partition.
 - `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
@@ -61,6 +62,8 @@ None of these has been reproduced with a control, and none has a test.
 - One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
 - A catch-up that is kept for a lost source can keep a relay running, and delay a purge on a shard that leads nothing.
+- A rejoin could [decide more repeated batches](bugs/repeated-batch-keeps-removed-increment.md) if each commit kept its original sequence in each partition. A fuzzer with event times got 110 wrong records among 254 repeated keys, and the rejoin listed all of them.
+- The first lookup of a prefix writes to the store and forces a checkpoint (`RoutedPrefixes`). That was not tried on a full disk.
 - A revert's plan excludes the other long reads of a small shard.
 
 ### Access, clients and import
@@ -97,6 +100,9 @@ Each counts as a bug until its cause is known.
 
 ## Large requests and overload
 
+- A CPU quota [counts as congestion](bugs/call-windows-refuse-bulks.md). Before that fix, 48 clients of pages and scans on such nodes had 26 of 384 refused, and none in 0.3.0.
+- A read that times out in a call window is not moved to another replica, and a cancelled call that waits there is still sent. No overload by many small bulks has been tried.
+- A query with `fields` needs a reservation whenever the render budget is spent, so it may get `overloaded` sooner. 400 clients with pages of 1,000 got none.
 - A form, a `discard` or a refused `unset` still decodes the whole field, on the worker thread. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
 - A context grows by 39 characters for each restart of a site after which a counter was incremented, and by 51 for each imported edit. Floors are not pruned through a relay.

@@ -7,7 +7,7 @@
   - The run began before the fork, so the batch continued it.
   - It began with a write that another entry's timestamp shows to be the batch.
   - It began at the lowest sequence that the original can have. That also identifies a value with an event time.
-- **What a rejoin cannot decide.** Take a batch that starts a run, in a partition where other writes came between the image and the commit. One lost history increments the counter again. Another one removes it, prunes the floor, and starts a new run at the same sequence. Both end with the same bytes (`RepeatedEntriesTest.runOfUnknownOriginIsKeptAndReported`), but only the first has the batch in its total. A value with an event time likewise looks like a later write with that time. The rejoin keeps such values, lists their records and exits with 1. An exact answer needs a mark of the batch in each entry that it writes, which is a new format of records.
+- **What a rejoin cannot decide.** Take a batch that starts a run, in a partition where other writes came between the image and the commit. One lost history increments the counter again. Another one removes it, prunes the floor, and starts a new run at the same sequence. Both end with the same bytes (`RepeatedEntriesTest.runOfUnknownOriginIsKeptAndReported`), but only the first has the batch in its total. A value with an event time likewise looks like a later write with that time. The rejoin keeps such values, lists their records and exits with 1. An exact answer needs data that is not stored today: a mark of the batch in each entry that it writes, or the original's sequence for each commit and partition. Neither was built.
 - **Also listed, and not mapped.** A resolution or a revert that names the repetition, and a form or an assignment that the cluster already has. The latter's floors could change only under a new dot, which would undo a concurrent removal.
 - **Rejected.** A bounded list of each partition's recent commits would cover the least time under exactly the load that makes such an image likely. Amounts or hashes of values in `_batches` would outlive an erasure.
 - **The checker.** It used to excuse every batch in an image. It now requires that later writes replace such a batch, unless the rejoin has listed the record. It still allows two ids for one value, and two entries in a record's history. Of 80 seeds with a rollback or a divergence in each round, one failed before that allowance for ids.
