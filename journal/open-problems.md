@@ -46,6 +46,8 @@ None of these has been reproduced with a control, and none has a test.
 - Seen twice: a `backup assist` that started as `create` ended was still waiting after 20 s. The second attempt of `backup create` has not been triggered on real nodes.
 - Seen once: `site retire` after a rejoin, which had left nothing to retire, said "stop that site first" about the live site.
 - The hidden history rows of a restore that 0.3.0 aborted stay until they expire, and [could become visible](bugs/aborted-restore-leaves-history.md) if another branch gets their dots.
+- Seen twice: a table that 0.3.0 created again without a history, and that is then dropped and created with one, lists the first table's entries.
+- An unconfirmed node extends its entries' retention by a peer's whole clock error, and a fast one keeps its own time in them. `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
 - Seen by a fuzzer: the copy of a conflict with event times displays the same value, but can list the hidden ones in another order, or with another member. `curie check --reverts` runs only one job.

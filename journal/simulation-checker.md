@@ -69,6 +69,7 @@ A seed replays only at its own commit.
 | Four builds from `4c6719d6` to `ff665730` | 5,000 from 10000000, in batches | 9: a [start after an interrupted refill](bugs/interrupted-refill-stops-start.md), histories that differed between sites and an unknown outcome in a handoff, which are fixed; a snapshot that two refills had lost, which the checker now excuses; and five under contended batches, of which two remain with the queue |
 | `26c83efd` | 1,700 from 11000000, and a few that were stopped | No wrong answer. Two batches got `overloaded`, and one restore did not complete; all are [open](open-problems.md). |
 | `7f21c381` | About 150, including 13000117 | 1: a new voter that [needed a snapshot](bugs/new-voter-stalls-partition.md) |
+| `146abf40` | 260, half of them with reverts | None |
 | `3c35e4b5` | 162 from 14000000, and four that were stopped | None |
 
 A seed now takes about 10 s of CPU, so the planned 20,000 did not fit. All 107 mutations were caught, on builds from `05326656` to `26c83efd`.
