@@ -52,8 +52,8 @@ each pin of a short catch-up writes the unindexed backlog to the change index in
 
 ## Limits
 
-- A partition adds the history rows of an admission in one step. They need no reservation of their own, because their deltas count toward the admission's memory like any others.
-- An epoch beyond the memory waits for any running catch-up, and is lost if its origin is destroyed before another site has it.
+- The history rows of an admission need no reservation of their own, because their deltas count toward the admission's memory like any others.
+- An epoch beyond the memory waits for any running catch-up. Without a source, it is [merged from the disk](bugs/oversized-epoch-lost-with-origin.md).
 
 ## Admissions of release 0.2.0
 
@@ -67,4 +67,4 @@ The rule needs no version: a live admission that is concentrated in one partitio
 | Merge it in causal order, part by part | Rejected. A leader's own reads need single keys, and the change feed needs each key once. |
 | The index in the store, as in commit 1e43fcac | Rejected. It took six classes, and 0.2.0 needed more than the hash table for the same admission. |
 
-The keys are listed in one step, and the feed's copy of them waits in the write buffer for the next checkpoint. Release 0.2.0 held them on the heap too. `AdmissionMemoryTest` walks the objects that a partition retains.
+`AdmissionListing` adds the keys to the feed, and the history rows to the store, in parts before such an admission. `AdmissionMemoryTest` walks the objects that a partition retains.

@@ -22,11 +22,6 @@ The site's disks are the same, and showing the write in the last two histories b
 
 ## Limits that a fix could remove
 
-**A wholly staged epoch that exceeds the memory of an admission** is lost with its origin, because only a catch-up can bring it.
-A build admitted it after 10 s without a source, through the path for the [large admissions of 0.2.0](bounded-admissions.md#admissions-of-release-020). It passed `LargeAdmissionTest.stagedEpochBeyondTheMemorySurvivesItsOrigin`, and failed
-`AdmissionWindowTest.epochBeyondTheMemoryOfAllLeadersTogetherIsNeverAdmitted`. It was not kept. By the code, that path adds all keys and history rows to the write buffer in one step, so a cut after a large epoch could exhaust the heap of every replica, at each start again.
-A fix must first make those two steps incremental. A retirement must then also wait for that admission, because it cannot run after the fence.
-
 **The readable rows of a replica with a corrupt block** are not salvaged. They cannot be merged as they are, because a missing row would delete its record. They could be saved as an estimate, as could the readable files of a store that RocksDB cannot open. That was not attempted.
 
 **A salvage that holds a rejoin is refused once the cluster has the same writes from an older salvage.** The two rejoins gave those writes different dots, but the same sequences, so a translation exists. It would have to rename the floors and pruned amounts of counters too, and was not attempted.

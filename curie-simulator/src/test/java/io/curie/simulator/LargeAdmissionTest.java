@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LargeAdmissionTest {
   private static final int KEY_COUNT = 3000;
@@ -119,9 +118,35 @@ final class LargeAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("only a catch-up can bring such an epoch, and no site can be its source")
   void stagedEpochBeyondTheMemorySurvivesItsOrigin() {
     var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, SMALL_HEAP));
+    stageOversizedEpoch(sites);
+
+    sites.cluster.wipeSite(1);
+    sites.runSeconds(60);
+
+    assertThat(sites.scan(0).size()).isEqualTo(100);
+  }
+
+  @ParameterizedTest(name = "partitionCount={0}")
+  @CsvSource({"1", "3"})
+  void retirementWaitsForAStagedEpochBeyondTheMemory(int partitionCount) {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, partitionCount, 1, SMALL_HEAP));
+    stageOversizedEpoch(sites);
+    sites.update(1, "later", Update.builder().set("status", "open"));
+    sites.runSeconds(3);
+    var admin = new AdminCalls(sites.cluster);
+
+    sites.cluster.wipeSite(1);
+    Object actors = admin.call(0, "site.describe", Map.of("name", "site1")).get("actors");
+    admin.call(0, "site.retire", Map.of("name", "site1", "actors", actors));
+    sites.runSeconds(30);
+
+    assertThat(sites.scan(0).size()).isEqualTo(101);
+  }
+
+  /** Leaves 100 writes of site 1 in one epoch, which site 0 has received but cannot catch up. */
+  private static void stageOversizedEpoch(ScriptedCluster sites) {
     SimulatedNetwork network = sites.cluster.getNetwork();
     network.addFault(new LinkFault((_, _) -> true, CatchUpMessage.class, 1, 0, 0, 0));
     Runnable resumeEpochs =
@@ -132,11 +157,6 @@ final class LargeAdmissionTest {
     }
     resumeEpochs.run();
     sites.runSeconds(5);
-
-    sites.cluster.wipeSite(1);
-    sites.runSeconds(60);
-
-    assertThat(sites.scan(0).size()).isEqualTo(100);
   }
 
   @Test

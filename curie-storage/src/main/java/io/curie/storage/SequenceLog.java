@@ -111,6 +111,15 @@ public final class SequenceLog {
     return byteCount;
   }
 
+  /** Returns the size of the chunks of the entries from {@code first} to {@code last}. */
+  public long sumChunkBytes(long first, long last) {
+    long sum = 0;
+    for (Chunk chunk : chunks.subMap(findChunk(first).id, true, last, true).values()) {
+      sum += chunk.byteCount;
+    }
+    return sum;
+  }
+
   /** Returns the highest {@code end} such that the log holds all of {@code (sequence, end]}. */
   public long getContiguousEnd(long sequence) {
     if (lastChunk != null && sequence + 1 >= lastChunk.firstSequence) {

@@ -232,6 +232,7 @@ final class Retirements {
           "site " + arguments.getString("name") + " is running; stop it first");
     }
     checkStopped(actors);
+    checkAdmitted(actors);
     if (arguments.contains("surviving_actors")) {
       arguments.getIds("surviving_actors").forEach(this::clearRetiredFlag);
     }
@@ -290,6 +291,19 @@ final class Retirements {
         throw new CurieException(
             ErrorCode.PRECONDITION_FAILED,
             "incarnation %x is running; stop it first".formatted(actor));
+      }
+    }
+  }
+
+  /** The fence would drop a received epoch that waits because it exceeds the memory. */
+  private void checkAdmitted(List<Integer> actors) {
+    for (int actor : actors) {
+      if (!layoutManager.getProposedLayout().endedActors().isFenced(actor)
+          && progress.listCurrent().stream()
+              .anyMatch(report -> report.unfenceableActors().contains(actor))) {
+        throw new CurieException(
+            ErrorCode.NO_QUORUM,
+            "the site is still merging writes of incarnation %x; repeat this".formatted(actor));
       }
     }
   }

@@ -490,6 +490,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
         state.getFullSyncStatus(),
         branchMatcher.listDivergedActors(),
         branchMatcher.listMatchedActors(),
+        streams.listUnfenceableActors(),
         streams.listPeerMatches(latestEpoch.vector()),
         group.getId() == Partitioner.SYSTEM_PARTITION
             ? catalogChanges.listChanges(latestEpoch.vector(), admissibleEpochs)

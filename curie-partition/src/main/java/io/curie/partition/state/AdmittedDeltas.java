@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.history.HistoryLog;
 import io.curie.partition.migration.Version3Admission;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
@@ -32,12 +31,15 @@ final class AdmittedDeltas {
 
   interface Listener {
     /** Reports each admitted delta, in the same order on all replicas. */
-    void onAdmitted(Header header, boolean isFirstOfKey);
+    void onAdmitted(Header header);
 
     /** Follows the last {@link #onAdmitted}, and precedes the admission's first merge. */
     void onLoaded();
 
     void mergeDeltas(RecordKey key, List<Delta> deltas);
+
+    /** Format version 1 fills the change feed during the merges, in their order. */
+    boolean isVersion1();
   }
 
   @Encoded
@@ -45,7 +47,7 @@ final class AdmittedDeltas {
 
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
   private final DeltaLog log;
-  private final HistoryLog history;
+  private final AdmissionListing listing;
   private final Listener listener;
 
   private final UnloadedDeltas unloaded;
@@ -54,29 +56,41 @@ final class AdmittedDeltas {
 
   /** {@code maxShardBytes} bounds the loaded deltas of all partitions, and those of one key. */
   AdmittedDeltas(
-      DeltaLog log, HistoryLog history, long maxShardBytes, int partitionCount, Listener listener) {
+      DeltaLog log,
+      AdmissionListing listing,
+      long maxShardBytes,
+      int partitionCount,
+      Listener listener) {
     unloaded = new UnloadedDeltas(log);
     maxLoadedBytes = maxShardBytes / partitionCount;
     maxKeyBytes = maxShardBytes;
     log.setTruncationLimit(unloaded::limitTruncation);
     this.log = log;
-    this.history = history;
+    this.listing = listing;
     this.listener = listener;
   }
 
-  /** Admits and loads the staged deltas that {@code epochs} covers. */
-  void admitDeltas(VersionVector epochs) {
+  /**
+   * Admits and loads the staged deltas that {@code epochs} covers. Returns false if it has only
+   * listed a part of them, and must be called again before any other command is applied.
+   */
+  boolean admitDeltas(VersionVector epochs) {
     VersionVector after = log.getAppliedSequences();
+    if (isEmpty() && !listener.isVersion1() && !listing.listNextPart(log.findSequences(epochs))) {
+      return false;
+    }
     log.admit(epochs);
     if (!after.covers(log.getAppliedSequences())) {
       if (!unloaded.isEmpty()) {
         mergeAll();
       }
-      loadDeltas(after, log.getAppliedSequences(), 0);
+      loadDeltas(after, log.getAppliedSequences(), 0, listing.finishParts());
     }
+    return true;
   }
 
-  private void loadDeltas(VersionVector after, VersionVector through, long reportedCount) {
+  private void loadDeltas(
+      VersionVector after, VersionVector through, long reportedCount, long listedCount) {
     Iterator<Header> headers = log.readHeaders(after, through);
     long byteCount = 0;
     for (long index = 0; headers.hasNext(); index++) {
@@ -84,17 +98,17 @@ final class AdmittedDeltas {
       Delta delta = log.readDelta(header.dot());
       byteCount += header.sizeBytes();
       boolean isFirstOfKey = false;
-      if (delta.isHistory()) {
-        // It enters the change feed, so it needs the same order on all replicas.
-        history.addDelta(header.key(), delta);
-      } else if (byteCount <= maxLoadedBytes) {
+      if (!delta.isHistory() && byteCount <= maxLoadedBytes) {
         isFirstOfKey = addDelta(header.key(), delta).size() == 1;
-      } else {
-        isFirstOfKey = !contains(header.key());
+      } else if (!delta.isHistory()) {
+        isFirstOfKey = index >= listedCount && !contains(header.key());
         unloaded.addDelta(header, through);
       }
       if (index >= reportedCount) {
-        listener.onAdmitted(header, isFirstOfKey);
+        listener.onAdmitted(header);
+      }
+      if (index >= listedCount) {
+        listing.listDelta(header, delta, isFirstOfKey && !listener.isVersion1());
       }
     }
     listener.onLoaded();
@@ -134,20 +148,23 @@ final class AdmittedDeltas {
     return deltas == null ? 0 : deltas.size();
   }
 
-  Saved save() {
+  void save(SavedParts parts) {
+    listing.save(parts);
     Map<RecordKey, List<byte[]>> encoded = new LinkedHashMap<>();
     deltasByKey.forEach((key, deltas) -> encoded.put(key, Lists.transform(deltas, Delta::toBytes)));
-    return new Saved(encoded, unloaded.save());
+    parts.put(SavedParts.ADMITTED_DELTAS, new Saved(encoded, unloaded.save()));
   }
 
   void load(SavedParts parts) {
+    listing.load(parts);
     Saved saved = parts.find(SavedParts.ADMITTED_DELTAS);
     Version3Admission old = parts.find(Version3Admission.FORMAT);
     if (saved != null) {
       saved.deltasByKey().forEach(this::putEncoded);
       saved.unloaded().forEach(unloaded::load);
     } else if (old != null && old.listing() != null) {
-      loadDeltas(old.listing().after(), old.listing().through(), old.listing().reportedCount());
+      long reportedCount = old.listing().reportedCount();
+      loadDeltas(old.listing().after(), old.listing().through(), reportedCount, reportedCount);
     } else if (old != null) {
       old.deltasByKey().forEach(this::putEncoded);
       for (Version3Admission.Unloaded each : old.unloaded()) {

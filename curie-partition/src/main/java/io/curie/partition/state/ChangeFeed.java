@@ -51,6 +51,8 @@ public final class ChangeFeed {
   /** The last sequence of {@link #catchUpKeys} that has a position. */
   private long publishedSequence;
 
+  private long maxVisiblePosition = Long.MAX_VALUE;
+
   ChangeFeed(Store store, int partition, Tuning tuning, FeedMarks marks, @Nullable Saved saved) {
     this.marks = marks;
     lineage = new FeedLineage(store, partition);
@@ -102,7 +104,17 @@ public final class ChangeFeed {
   }
 
   long getPosition() {
-    return log.getLastSequence();
+    return Math.min(log.getLastSequence(), maxVisiblePosition);
+  }
+
+  /** Keeps the feed at {@code position} while an {@link AdmissionListing} appends its keys. */
+  void hideChangesAfter(long position) {
+    maxVisiblePosition = position;
+  }
+
+  void showChanges() {
+    maxVisiblePosition = Long.MAX_VALUE;
+    emptyRanges.clear();
   }
 
   /** Each change of a record passes this feed, which therefore keeps the ranges current. */
@@ -112,7 +124,7 @@ public final class ChangeFeed {
 
   void append(RecordKey key) {
     emptyRanges.recordChange(key);
-    log.append(getPosition() + 1, key.toBytes());
+    log.append(log.getLastSequence() + 1, key.toBytes());
   }
 
   /** Adds {@code key} to the changes that {@link #publish} appends. */

@@ -98,14 +98,10 @@ public final class PartitionState implements PartitionView {
     store = records.getStore();
     SavedParts parts = SavedParts.read(store, partition);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), parts.find(SavedParts.DELTAS));
-    long maxAdmittedBytes = tuning.getMemory().getAdmittedDeltaBytes();
     changes = new ChangeIndex(store, partition, tuning, deltas, parts.find(SavedParts.CHANGES));
     var feedMarks = new FeedMarks(store, partition, parts.find(SavedParts.FEED_MARKS));
     feed = new ChangeFeed(store, partition, tuning, feedMarks, parts.find(SavedParts.FEED));
     history = HistoryEffects.openLog(records, partition, feed, listener, parts);
-    admittedDeltas =
-        new AdmittedDeltas(
-            deltas, history, maxAdmittedBytes, partitionCount, new AdmissionEffects());
     rows =
         new StagedRows(
             records,
@@ -115,6 +111,10 @@ public final class PartitionState implements PartitionView {
             changes,
             new RowEffects(feed, history, listener),
             parts.find(SavedParts.CATCH_UP));
+    long maxBytes = tuning.getMemory().getAdmittedDeltaBytes();
+    var listing = new AdmissionListing(deltas, history, feed, rows, tuning);
+    admittedDeltas =
+        new AdmittedDeltas(deltas, listing, maxBytes, partitionCount, new AdmissionEffects());
     idempotency = new IdempotencyTable(store, partition, parts.find(SavedParts.IDEMPOTENCY));
     loader = new CommandLoader(records, partition, deltas, idempotency);
     planner = new ChangePlanner(records, partition, this::hasOutcome);
@@ -132,15 +132,10 @@ public final class PartitionState implements PartitionView {
         new LocalWrites(this, deltas, admittedDeltas, rows, idempotency, branches, guard, purges);
     writes.load(parts.find(SavedParts.WRITES));
     batches = new BatchTable(this, writes, idempotency, purges, parts.find(SavedParts.BATCHES));
-    var historyBounds =
-        new TermHistory.Bounds(
-            tuning.getTermHistoryBytes(partitionCount),
-            tuning.getMemory().getTermHistoryCacheBytes() / partitionCount);
-    termHistory =
-        records
-            .getIndexes()
-            .openHistory(
-                partition, historyBounds, feed::getPosition, () -> !admittedDeltas.isEmpty());
+    long cacheBytes = tuning.getMemory().getTermHistoryCacheBytes() / partitionCount;
+    var bounds = new TermHistory.Bounds(tuning.getTermHistoryBytes(partitionCount), cacheBytes);
+    BooleanSupplier isMerging = () -> !admittedDeltas.isEmpty();
+    termHistory = records.getIndexes().openHistory(partition, bounds, feed::getPosition, isMerging);
     admittedDeltas.load(parts);
   }
 
@@ -150,7 +145,7 @@ public final class PartitionState implements PartitionView {
     parts.put(SavedParts.DELTAS, deltas.save());
     parts.put(SavedParts.CHANGES, changes.save());
     parts.put(SavedParts.CATCH_UP, rows.save());
-    parts.put(SavedParts.ADMITTED_DELTAS, admittedDeltas.save());
+    admittedDeltas.save(parts);
     parts.put(SavedParts.WRITES, writes.save());
     parts.put(SavedParts.BATCHES, batches.save());
     parts.put(SavedParts.IDEMPOTENCY, idempotency.save());
@@ -550,12 +545,13 @@ public final class PartitionState implements PartitionView {
     for (int index = firstIndex; index < stages.size(); index++) {
       Stage stage = stages.get(index);
       // An advance that admits nothing may overtake the running admission, and must not wait.
-      if (stage.vector().size() > 0) {
+      boolean isAdmitting = stage.vector().size() > 0;
+      boolean isListing = isAdmitting && !admittedDeltas.admitDeltas(stage.vector());
+      if (isAdmitting && !isListing) {
         vector = vector.max(stage.vector());
-        admittedDeltas.admitDeltas(stage.vector());
         admittedDeltas.merge(hasBudget);
       }
-      if ((stage.vector().size() > 0 && !admittedDeltas.isEmpty())
+      if ((isAdmitting && (isListing || !admittedDeltas.isEmpty()))
           || (stage.endsRound(next, rows) && !rows.drainJoins())
           || (stage instanceof Stage.AdmitCatchUp
               && !records.getPrepared().drainSpooledTags(partition))) {
@@ -569,7 +565,10 @@ public final class PartitionState implements PartitionView {
       }
     }
     pendingAdvance = null;
-    admittedDeltas.admitDeltas(next.vector());
+    if (!admittedDeltas.admitDeltas(next.vector())) {
+      pendingAdvance = new PendingAdvance(next, stages.size(), vector);
+      return;
+    }
     if (!next.closedActors().equals(getClosedActors())) {
       dropUnapplied(next.closedActors());
     }
@@ -602,8 +601,7 @@ public final class PartitionState implements PartitionView {
 
   private void dropUnapplied(List<Integer> actors) {
     if (deltas.dropUnapplied(actors)) {
-      // The dropped deltas may name an erased key.
-      listener.onErasedData();
+      listener.onErasedData(); // The dropped deltas may name an erased key.
     }
   }
 
@@ -667,16 +665,16 @@ public final class PartitionState implements PartitionView {
     return result.isChanged();
   }
 
-  /** Format version 1 fills the change feed during the merges, so it depends on their order. */
   private final class AdmissionEffects implements AdmittedDeltas.Listener {
     @Override
-    public void onAdmitted(StreamEntry.Header header, boolean isFirstOfKey) {
+    public void onAdmitted(StreamEntry.Header header) {
       deltas.releaseKey(header);
       branches.recordAdmitted(header.key(), header.dot());
-      rows.recordDelta(header.key(), header.dot());
-      if (isFirstOfKey && !isVersion1Admission) {
-        feed.append(header.key());
-      }
+    }
+
+    @Override
+    public boolean isVersion1() {
+      return isVersion1Admission;
     }
 
     @Override

@@ -11,8 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * An advance to {@code next} that waits for the merge of the deltas within {@code vector}, for
- * deferred joins, or for the removal of an aborted restore's history rows.
+ * An advance to {@code next} that waits for the merge of the deltas within {@code vector}, for an
+ * {@link AdmissionListing}, for deferred joins, or for the removal of an aborted restore's history
+ * rows.
  *
  * @param stageIndex the first stage of {@link #listStages} that has not run
  */

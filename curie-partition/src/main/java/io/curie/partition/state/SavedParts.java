@@ -51,6 +51,9 @@ record SavedParts(Map<String, byte[]> partsByName) {
   static final StoredFormat<AdmittedDeltas.Saved> ADMITTED_DELTAS =
       new StoredFormat<>(
           "admitted_deltas", 4, AdmittedDeltasSavedCodec::encode, AdmittedDeltasSavedCodec::decode);
+  static final StoredFormat<AdmissionListing.Saved> LISTING =
+      new StoredFormat<>(
+          "listing", 5, AdmissionListingSavedCodec::encode, AdmissionListingSavedCodec::decode);
   static final StoredFormat<LocalWrites.Saved> WRITES =
       new StoredFormat<>("writes", 3, LocalWritesSavedCodec::encode, LocalWritesSavedCodec::decode);
   static final StoredFormat<IdempotencyTable.Saved> IDEMPOTENCY =

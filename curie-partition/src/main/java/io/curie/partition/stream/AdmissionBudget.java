@@ -19,6 +19,12 @@ public final class AdmissionBudget {
   /** Bounds the step that loads an admission on a large heap, to 32 MiB by default. */
   private static final long MAX_CHUNK_COUNT = 512;
 
+  /** The heap that a delta takes while it waits on the disk for its merge. */
+  private static final int UNLOADED_DELTA_BYTES = 12;
+
+  /** Such deltas may take a quarter of the heap. */
+  private static final int UNLOADED_BYTES_FACTOR = 4;
+
   private static final int INITIAL_DELTA_COUNT = 16;
   private static final long INITIAL_NANOS_PER_DELTA = 20_000;
   private static final long AVERAGED_NANOS = Duration.ofMillis(500).toNanos();
@@ -29,6 +35,7 @@ public final class AdmissionBudget {
   private final Clock clock;
   private final DoubleSupplier backgroundShare;
   private final long maxBytes;
+  private final long maxUnloadedCount;
   private final Map<Integer, StagedEpochs> stagedByActor = new HashMap<>();
   private long mergedDeltaCount;
   private long mergeNanos;
@@ -36,10 +43,12 @@ public final class AdmissionBudget {
   public AdmissionBudget(Clock clock, Tuning tuning, DoubleSupplier backgroundShare) {
     this.clock = clock;
     this.backgroundShare = backgroundShare;
-    maxBytes =
-        Math.min(
-            tuning.getMemory().getAdmittedDeltaBytes() / REPLICAS_PER_LEADER,
-            MAX_CHUNK_COUNT * tuning.chunkBytes());
+    maxBytes = getMaxBytes(tuning);
+    maxUnloadedCount =
+        UNLOADED_BYTES_FACTOR
+            * tuning.getMemory().getAdmittedDeltaBytes()
+            / REPLICAS_PER_LEADER
+            / UNLOADED_DELTA_BYTES;
     resetEstimate();
   }
 
@@ -75,6 +84,17 @@ public final class AdmissionBudget {
 
   long getMaxBytes() {
     return maxBytes;
+  }
+
+  public static long getMaxBytes(Tuning tuning) {
+    return Math.min(
+        tuning.getMemory().getAdmittedDeltaBytes() / REPLICAS_PER_LEADER,
+        MAX_CHUNK_COUNT * tuning.chunkBytes());
+  }
+
+  /** Returns how many deltas one admission can merge from the disk. */
+  long getMaxUnloadedCount() {
+    return maxUnloadedCount;
   }
 
   /** Returns the positive number of actors that divide an admission. */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  */
 final class AdmissionWindow {
   /** The heap that an admitted delta takes besides its bytes. */
-  private static final int DELTA_OVERHEAD_BYTES = 256;
+  static final int DELTA_OVERHEAD_BYTES = 256;
 
   /** The limit is checked after this much, so little of an oversized epoch is read. */
   private static final int MAX_SCAN_BYTES = 1 << 20;
@@ -24,6 +24,7 @@ final class AdmissionWindow {
   private long addedSequence;
   private long knownSequence;
   private long truncationCount;
+  private boolean mayMergeFromDisk;
 
   AdmissionWindow(int actor, DeltaLogView deltas, AdmissionBudget budget) {
     this.actor = actor;
@@ -55,7 +56,33 @@ final class AdmissionWindow {
     addedSequence = Math.max(addedSequence, appliedSequence);
     long limitEpoch = addStagedDeltas(admittedEpoch, stagedSequence);
     shardEpochs.updateVerdict();
+    long oversizedEpoch = mayMergeFromDisk ? shardEpochs.findOversizedEpoch() : 0;
+    if (oversizedEpoch == limitEpoch + 1 && oversizedEpoch <= sealedEpoch) {
+      addDeltaCount(oversizedEpoch);
+      return shardEpochs.canMergeFromDisk() ? oversizedEpoch : admittedEpoch;
+    }
     return Math.min(sealedEpoch, isGap() ? admittedEpoch : limitEpoch);
+  }
+
+  /** Returns whether the next epoch exceeds the memory. */
+  boolean isOversized() {
+    return shardEpochs.findOversizedEpoch() != 0;
+  }
+
+  /** Sets whether an epoch that exceeds the memory is offered, because no catch-up can bring it. */
+  void setMayMergeFromDisk(boolean mayMergeFromDisk) {
+    this.mayMergeFromDisk = mayMergeFromDisk;
+  }
+
+  /** Adds the remaining deltas of {@code epoch} without their bytes, which would need a read. */
+  private void addDeltaCount(long epoch) {
+    long deltaCount = deltas.findEpochEnd(actor, epoch) - addedSequence;
+    var size = new Size(deltaCount, deltaCount * DELTA_OVERHEAD_BYTES);
+    if (deltaCount > 0) {
+      addedSequence += deltaCount;
+      addedSizesByEpoch.merge(epoch, size, Size::plus);
+      shardEpochs.addDeltas(epoch, size);
+    }
   }
 
   /** See {@link StagedEpochs#isGap}. */

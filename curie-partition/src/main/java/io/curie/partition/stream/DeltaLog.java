@@ -240,16 +240,37 @@ public final class DeltaLog implements DeltaLogView {
    * keys count as staged until {@link #releaseKey}.
    */
   public void admit(VersionVector epochs) {
-    for (int index = 0; index < epochs.size(); index++) {
-      int actor = epochs.getActor(index);
-      appliedSequences =
-          appliedSequences.with(actor, findEpochEnd(actor, epochs.getCounter(index)));
-    }
+    appliedSequences = findSequences(epochs);
     refreshStagedState();
   }
 
-  /** An exponential search, because most admissions are small. */
-  private long findEpochEnd(int actor, long epoch) {
+  /** Returns the applied sequences that {@link #admit} would leave. */
+  public VersionVector findSequences(VersionVector epochs) {
+    VersionVector sequences = appliedSequences;
+    for (int index = 0; index < epochs.size(); index++) {
+      int actor = epochs.getActor(index);
+      sequences = sequences.with(actor, findEpochEnd(actor, epochs.getCounter(index)));
+    }
+    return sequences;
+  }
+
+  /** Returns whether the staged deltas up to {@code through} may need over {@code maxHeapBytes}. */
+  public boolean exceedsAdmission(VersionVector through, long maxHeapBytes) {
+    long heapBytes = 0;
+    for (int index = 0; index < through.size(); index++) {
+      long after = appliedSequences.get(through.getActor(index));
+      long last = through.getCounter(index);
+      if (last > after) {
+        heapBytes += (last - after) * AdmissionWindow.DELTA_OVERHEAD_BYTES;
+        heapBytes += getLog(through.getActor(index)).sumChunkBytes(after + 1, last);
+      }
+    }
+    return heapBytes > maxHeapBytes;
+  }
+
+  @Override
+  public long findEpochEnd(int actor, long epoch) {
+    // An exponential search, because most admissions are small.
     long stagedSequence = getStagedSequence(actor);
     long sequence = appliedSequences.get(actor);
     boolean isGrowing = true;

@@ -43,6 +43,9 @@ public interface DeltaLogView {
 
   long getStagedSequence(int actor);
 
+  /** Returns the last delta of {@code actor} that is applied, or staged within {@code epoch}. */
+  long findEpochEnd(int actor, long epoch);
+
   /** Returns the sequence after which the stream of {@code actor} continues. */
   long getReceivedSequence(int actor);
 

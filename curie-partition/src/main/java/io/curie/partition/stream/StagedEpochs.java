@@ -159,6 +159,15 @@ final class StagedEpochs {
     return (isTooSlow && mayAwaitCatchUp()) || exceedsMemory(getFirstSealedSize());
   }
 
+  /** Returns the next epoch if it is sealed and exceeds the memory, or else 0. */
+  long findOversizedEpoch() {
+    return exceedsMemory(getFirstSealedSize()) ? sizesByEpoch.firstKey() : 0;
+  }
+
+  boolean canMergeFromDisk() {
+    return getFirstSealedSize().deltaCount() <= budget.getMaxUnloadedCount();
+  }
+
   /** Returns the last epoch that fits one admission, or {@code Long.MAX_VALUE} if all do. */
   long findLimitEpoch() {
     int actorCount = budget.countCompetingActors();

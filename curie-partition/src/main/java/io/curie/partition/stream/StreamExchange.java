@@ -189,7 +189,19 @@ public final class StreamExchange {
 
   /** Returns, per remote actor, the last epoch that the coordinator may admit. */
   public VersionVector pollAdmissibleEpochs(Epoch latest) {
-    return collect(receiver -> receiver.pollAdmissibleEpoch(latest));
+    return collect(receiver -> receiver.pollAdmissibleEpoch(latest, links));
+  }
+
+  /** Returns {@link PartitionProgress#unfenceableActors}. */
+  public List<Integer> listUnfenceableActors() {
+    List<Integer> actors = new ArrayList<>();
+    receivers.forEach(
+        (actor, receiver) -> {
+          if (receiver.isDelayingFence()) {
+            actors.add(actor);
+          }
+        });
+    return actors;
   }
 
   /** Returns {@link PartitionProgress#peerMatches}, without those that {@code admitted} covers. */

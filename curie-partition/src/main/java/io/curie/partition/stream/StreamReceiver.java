@@ -19,6 +19,11 @@ final class StreamReceiver {
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** An epoch that exceeds the memory is merged from the disk after so long without a source. */
+  private static final long SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long FENCE_TIMEOUT_NANOS = 2 * SOURCE_TIMEOUT_NANOS;
+
   /** A source that is further ahead than this is sending a backlog. */
   private static final int MAX_LIVE_EPOCH_COUNT = 4;
 
@@ -55,6 +60,11 @@ final class StreamReceiver {
   private long waitingSequence;
 
   private long waitingSinceNanos;
+
+  private boolean wasOversized;
+  private boolean followsOversizedEpoch;
+  private long lastCatchUpSourceNanos;
+  private long lastOriginNanos;
 
   StreamReceiver(
       Environment environment,
@@ -124,12 +134,53 @@ final class StreamReceiver {
   }
 
   /** Returns the last epoch that the coordinator may admit. */
-  long pollAdmissibleEpoch(Epoch latest) {
+  long pollAdmissibleEpoch(Epoch latest, List<PeerLink> links) {
+    watchOversizedEpoch(latest.vector().get(actor), links);
     return window.pollAdmissibleEpoch(
         latest,
         getSealedEpoch(),
         source == null ? 0 : source.getSealedEpoch(actor),
         source == null ? 0 : source.getAppliedSequence(actor));
+  }
+
+  /** A site that has admitted more of the actor can be the source of a catch-up. */
+  private void watchOversizedEpoch(long admittedEpoch, List<PeerLink> links) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    boolean isOversized = window.isOversized();
+    if (!isOversized || !wasOversized) {
+      lastCatchUpSourceNanos = nowNanos;
+    }
+    wasOversized = isOversized;
+    if (isOversized) {
+      followsOversizedEpoch = true;
+      for (PeerLink link : links) {
+        Status status = link.isUsable() ? link.getStatus() : null;
+        if (status != null && status.actor() == actor) {
+          lastCatchUpSourceNanos = nowNanos;
+          lastOriginNanos = nowNanos;
+        } else if (status != null && status.admittedEpochs().get(actor) > admittedEpoch) {
+          lastCatchUpSourceNanos = nowNanos;
+        }
+      }
+    } else if (!followsOversizedEpoch) {
+      lastOriginNanos = nowNanos;
+    }
+    window.setMayMergeFromDisk(nowNanos - lastCatchUpSourceNanos >= SOURCE_TIMEOUT_NANOS);
+  }
+
+  /**
+   * Returns whether an epoch that exceeds the memory still holds back sealed deltas, which a fence
+   * would drop. The wait is bounded, because other partitions may lack their parts.
+   */
+  boolean isDelayingFence() {
+    if (!followsOversizedEpoch) {
+      return false;
+    }
+    updateWait();
+    followsOversizedEpoch = waitingSequence != 0;
+    return followsOversizedEpoch
+        && environment.clock().getMonotonicNanos() - Math.max(waitingSinceNanos, lastOriginNanos)
+            < FENCE_TIMEOUT_NANOS;
   }
 
   /**

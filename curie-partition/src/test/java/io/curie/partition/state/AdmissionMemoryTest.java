@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
+import io.curie.crdt.Author;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.migration.Version3Admission;
@@ -18,6 +20,7 @@ import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Update;
+import io.curie.records.HistoryRows;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
@@ -88,6 +91,64 @@ final class AdmissionMemoryTest implements ReplicaListener {
     assertThat(keys).filteredOn(key -> !state.mayHavePendingChange(key)).hasSize(6);
   }
 
+  @Test
+  void keysAndHistoryOfALargeAdmissionAreListedInHiddenParts() {
+    List<RecordKey> expectedFeed = stageRecordedWrites(4000, 3000);
+
+    state.apply(createAdvance());
+    for (int stepCount = 1; state.hasRemainingWork(); stepCount++) {
+      assertThat(store.getBufferedBytes()).isLessThan(1 << 20);
+      assertThat(state.getChangePosition())
+          .isEqualTo(state.getVersion().covers(VECTOR) ? expectedFeed.size() : 0);
+      if (Integer.bitCount(stepCount) == 1) {
+        restart();
+      } else if (store.getBufferedBytes() > TUNING.checkpointBytes()) {
+        checkpoint();
+      }
+      state.continueCommand(() -> false);
+    }
+
+    assertThat(state.readChanges(0, 10_000)).isEqualTo(expectedFeed);
+    expectedRecords.forEach(
+        (key, record) -> {
+          assertThat(state.getRecord(key).getDigest()).isEqualTo(record.getDigest());
+          assertThat(HistoryRows.hasRows(store, 0, key)).isTrue();
+        });
+  }
+
+  /** Returns the feed that their admission must leave. */
+  private List<RecordKey> stageRecordedWrites(int writeCount, int keyCount) {
+    List<RecordKey> feed = new ArrayList<>();
+    int actor = REMOTE_ACTORS.getFirst();
+    for (int index = 0; index < writeCount; index++) {
+      var dot = new Dot(actor, state.getDeltas().getStagedSequence(actor) + 1);
+      var key = RecordKey.of("cases", "k".repeat(300) + index % keyCount);
+      CrdtRecord record = expectedRecords.getOrDefault(key, CrdtRecord.EMPTY);
+      Mutation update = Mutation.of(Update.builder().set("visit", index + "x".repeat(500)).build());
+      var recorded = new Mutation.Recorded(new Author("app", null, null), 1, update);
+      List<Delta> deltas = record.evaluateAll(recorded, null, dot, 0, 0, record.getFrontier());
+      expectedRecords.put(key, record.apply(deltas.getFirst()));
+      for (Delta delta : deltas) {
+        stageDelta(key, delta, delta.getDot().sequence());
+      }
+      if (index < keyCount) {
+        feed.add(key);
+      }
+      feed.add(HistoryRows.getRowKey(key, RecordedWrite.fromDelta(deltas.getLast()).getId()));
+    }
+    restart();
+    return feed;
+  }
+
+  private void stageDelta(RecordKey key, Delta delta, long rank) {
+    var entry = new ByteWriter().writeVarLong(1).writeVarLong(rank);
+    key.encode(entry);
+    delta.encode(entry);
+    Dot dot = delta.getDot();
+    var run = new DeltaRun(dot.actor(), dot.sequence(), List.of(entry.toByteArray()));
+    state.apply(new Command.StageDeltas(run, 0));
+  }
+
   @Override
   public void onPinReached(long pinId, PinnedState pinnedState) {
     pinnedState.close();
@@ -111,11 +172,7 @@ final class AdmissionMemoryTest implements ReplicaListener {
           Mutation.of(Update.builder().set("visit", index + "x".repeat(1000)).build());
       Delta delta = record.evaluate(mutation, null, dot, 0);
       expectedRecords.put(key, record.apply(delta));
-      var entry = new ByteWriter().writeVarLong(1).writeVarLong(index);
-      key.encode(entry);
-      delta.encode(entry);
-      var run = new DeltaRun(actor, dot.sequence(), List.of(entry.toByteArray()));
-      state.apply(new Command.StageDeltas(run, 0));
+      stageDelta(key, delta, index);
     }
     restart();
   }
