@@ -47,7 +47,9 @@ final class GroupUnionTest {
             "west --role read -w region=west --hide notes",
             "analysts --role read --hide hiv,notes",
             "readers --role read",
-            "charts --role count -w region=west")) {
+            "charts --role count -w region=west",
+            "east-charts --role count -w region=east -w clinic=c12 --field status,region",
+            "south-charts --role count -w region=south -w clinic=c12 --field status,region")) {
       execute("token create %s --group %s".formatted(group.split(" ", -1)[0], group))
           .assertSuccess();
     }
@@ -139,6 +141,48 @@ final class GroupUnionTest {
         .contains("1");
   }
 
+  private static JsonNode countCases(String groups, String arguments) throws Exception {
+    return execute(groups, "count cases " + arguments).assertSuccess().parseJson();
+  }
+
+  @Test
+  void countHasTheRecordsOfEachGroupThatMayListItsFields() throws Exception {
+    String arguments = "by_status -w status=open";
+
+    assertThat(countCases("east-charts,south-charts", arguments).path("count").asInt())
+        .isEqualTo(2);
+    JsonNode counts = countCases("east-charts,south-charts,north", arguments);
+    assertThat(counts.path("count").asInt()).isEqualTo(3);
+    assertThat(counts.has("suppressed")).isFalse();
+  }
+
+  @Test
+  void countRevealsNoSmallCountOfAGroupWithoutItsField() throws Exception {
+    execute("east-charts,charts", "count cases by_status -w status=open")
+        .assertFailure(1, "forbidden");
+    execute("north,charts", "count cases by_hiv -w region=west").assertFailure(1, "forbidden");
+    JsonNode counts = countCases("north,charts", "by_status -w status=open");
+    assertThat(counts.path("count").asInt()).isEqualTo(1);
+    assertThat(counts.path("suppressed").asBoolean()).isTrue();
+    assertThat(countCases("north,charts", "by_hiv -w region=north").has("suppressed")).isFalse();
+  }
+
+  @Test
+  void operationsOfABulkUseDifferentGroups() throws Exception {
+    createTable("samples");
+    String batch =
+        """
+        batch samples [{"key":"%s","set":{"hiv":"edited"},"overwrite":true},\
+        {"key":"%s","set":{"status":"closed"},"overwrite":true}]\
+        """;
+
+    execute("clinic,clerks", batch.formatted("south", "north")).assertSuccess();
+    execute("clinic,clerks", batch.formatted("north", "south")).assertFailure(1, "forbidden");
+
+    assertThat(execute("get samples south").output()).contains("edited", "open");
+    assertThat(execute("get samples north").output()).contains("secret", "closed");
+  }
+
   @Test
   void scannedRecordHasTheFieldsAndContextOfItsWritingGroup() throws Exception {
     createTable("visits");
@@ -180,9 +224,6 @@ final class GroupUnionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the conflict list has no where that could exclude the other group's records",
-      withExceptions = AssertionError.class)
   void conflictsOfAFieldAreListedBesideAGroupThatHidesIt() throws Exception {
     execute("north,west", "conflicts cases --field notes").assertSuccess();
   }

@@ -10,6 +10,7 @@ import io.curie.protocol.FieldPathCodec;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -44,6 +45,15 @@ public record Restriction(
       return switch (where.conditions().get(field)) {
         case Condition.Equal equal -> values.contains(equal.value());
         case Condition.In in -> Set.copyOf(values).containsAll(in.values());
+        case null, default -> false;
+      };
+    }
+
+    /** Returns whether {@code where} fixes the field to other values. */
+    boolean contradicts(Where where) {
+      return switch (where.conditions().get(field)) {
+        case Condition.Equal equal -> !values.contains(equal.value());
+        case Condition.In in -> Collections.disjoint(Set.copyOf(values), in.values());
         case null, default -> false;
       };
     }
@@ -91,6 +101,11 @@ public record Restriction(
       }
     }
     return true;
+  }
+
+  /** Returns whether only a field with several values can match {@code where} and the limits. */
+  public boolean contradicts(Where where) {
+    return limits.stream().anyMatch(limit -> limit.contradicts(where));
   }
 
   public boolean isEmpty() {

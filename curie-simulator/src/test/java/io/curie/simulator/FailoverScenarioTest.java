@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,17 @@ final class FailoverScenarioTest {
 
     assertThat(responses.size()).isEqualTo(requestCount);
     assertThat(responses).noneMatch(Response.Failure.class::isInstance);
+  }
+
+  @ParameterizedTest(name = "otherNodeId={0}")
+  @ValueSource(ints = {1, 2})
+  void twoNodesThatStopTogetherLeaveTheirLeadershipsToTheThird(int otherNodeId) {
+    var site = new ScriptedCluster(1, ClusterSettings.of(1, 3, 12, 1, Tuning.DEFAULT));
+    site.cluster.getNodes(0).get(0).handOffLeaderships();
+    site.cluster.getNodes(0).get(otherNodeId).handOffLeaderships();
+    site.runSeconds(0.2);
+
+    assertThat(site.listLeaders(0)).containsOnly(3 - otherNodeId);
   }
 
   @ParameterizedTest(name = "nodeId={0}")

@@ -1,5 +1,7 @@
 package io.curie.control.layout;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.layout.LayoutMessage.LeadershipRequest;
@@ -11,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -37,6 +41,10 @@ public final class LeaderBalancer {
   private final SiteDirectory directory;
   private final int localNode;
   private final BusyPartitions busyPartitions = new BusyPartitions();
+
+  /** By group and target node, the term in which this shard started a handoff. */
+  private final Table<Integer, Integer, Long> handoffTerms = HashBasedTable.create();
+
   private boolean isStopping;
 
   public LeaderBalancer(Environment environment, GroupHost host, SiteDirectory directory) {
@@ -123,8 +131,8 @@ public final class LeaderBalancer {
     boolean isDone = true;
     for (Group<?> group : host.getGroups()) {
       if (group.isLeader()) {
-        transferToAny(group, listOtherVoters(group, ShardWeight.FULL));
-        transferToAny(group, listOtherVoters(group, 0));
+        handOffGroup(group, ShardWeight.FULL);
+        handOffGroup(group, 0);
         isDone = false;
       } else if (group.getLeaderNode() < 0 && ledGroupIds.contains(group.getId())) {
         isDone = false;
@@ -138,6 +146,18 @@ public final class LeaderBalancer {
           .schedule(
               HANDOFF_INTERVAL, () -> attemptHandoff(ledGroupIds, remainingAttempts - 1, onDone));
     }
+  }
+
+  /** Skips a voter from which the leadership has returned, because that one is stopping too. */
+  private void handOffGroup(Group<?> group, int minWeightPercent) {
+    long term = group.getTerm();
+    Map<Integer, Long> termsByTarget = handoffTerms.row(group.getId());
+    transferToAny(
+            group,
+            listOtherVoters(group, minWeightPercent).stream()
+                .filter(nodeId -> termsByTarget.getOrDefault(nodeId, term) == term)
+                .toList())
+        .ifPresent(nodeId -> termsByTarget.put(nodeId, term));
   }
 
   /** Returns as many of the partitions that prefer this node as its weight allows. */
@@ -171,12 +191,17 @@ public final class LeaderBalancer {
     return directory.getWeightPercent(environment.address().withNode(nodeId));
   }
 
-  /** Starts a transfer to one of {@code nodeIds}; different groups try them in different orders. */
-  static void transferToAny(Group<?> group, List<Integer> nodeIds) {
+  /**
+   * Starts a transfer to one of {@code nodeIds}, and returns that node. Different groups try them
+   * in different orders.
+   */
+  static OptionalInt transferToAny(Group<?> group, List<Integer> nodeIds) {
     for (int offset = 0; offset < nodeIds.size(); offset++) {
-      if (group.transferLeadership(nodeIds.get((group.getId() + offset) % nodeIds.size()))) {
-        return;
+      int nodeId = nodeIds.get((group.getId() + offset) % nodeIds.size());
+      if (group.transferLeadership(nodeId)) {
+        return OptionalInt.of(nodeId);
       }
     }
+    return OptionalInt.empty();
   }
 }

@@ -55,23 +55,32 @@ final class CountPolicy {
         return createRefusal("a count below " + MIN_GROUP_RECORD_COUNT, field);
       }
     }
-    if (Stream.concat(
-            count.where().conditions().keySet().stream(),
-            count.groupings().stream().map(Grouping::field))
-        .allMatch(credential::mayListValues)) {
+    if (isExact(credential, count)) {
       return counts;
     }
     List<Response.Group> groups =
         counts.groups().stream()
             .filter(group -> !isSmall(group.count(), group.aggregate()))
             .toList();
+    return groups.size() < counts.groups().size() ? markSuppressed(counts, groups) : counts;
+  }
+
+  static Response.Counts markSuppressed(Response.Counts counts, List<Response.Group> groups) {
     return new Response.Counts(
         counts.count(),
         groups,
         counts.indexing(),
         counts.asOfMillis(),
         counts.aggregate(),
-        /* suppressed= */ groups.size() < counts.groups().size());
+        /* suppressed= */ true);
+  }
+
+  /** Returns whether {@code credential} gets the whole response to {@code count}, however small. */
+  static boolean isExact(Credential credential, Request.Count count) {
+    return Stream.concat(
+            count.where().conditions().keySet().stream(),
+            count.groupings().stream().map(Grouping::field))
+        .allMatch(credential::mayListValues);
   }
 
   /** An aggregate of few numbers shows them, however many records lack the field. */

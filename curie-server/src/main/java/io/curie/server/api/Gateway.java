@@ -23,6 +23,7 @@ import io.curie.shard.FirstSyncGate;
 import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.GroupCredentials;
+import io.curie.shard.catalog.GroupCredentials.Combination;
 import io.curie.shard.catalog.Role;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ClientCallback;
@@ -316,12 +317,16 @@ public final class Gateway {
     if (isBootstrap(session, request)) {
       return bootstrapCredential;
     }
+    return combineCredentials(session, request).credential();
+  }
+
+  private Combination combineCredentials(Session session, @Nullable Request request) {
     long nowMillis = getSiteMillis();
     Credential credential = backend.findCredential(session.getTokenHash(), nowMillis);
     IdentityProvider provider = credential == null ? backend.getIdentityProvider() : null;
     Identity identity = provider == null ? null : session.findIdentity(provider, nowMillis);
     if (identity == null) {
-      return credential;
+      return new Combination(credential, false);
     }
     Request operation = request == null ? null : request.unwrap();
     String table = operation == null ? null : getAuthorizedTable(operation);
@@ -336,13 +341,26 @@ public final class Gateway {
         },
         group -> operation != null && table != null && isEligible(group, operation, table),
         group -> operation == null || permitsFields(group, operation),
+        group ->
+            operation instanceof Request.Count count
+                && permitsFields(group, count)
+                && CountPolicy.isExact(group, count),
         identity::listClaimValues);
   }
 
-  /** A read never falls back to a group with fewer records, because its result would not say so. */
+  /**
+   * A read never falls back to a group with fewer records, because its result would not say so. A
+   * conflict list omits hidden fields anyway.
+   */
   private static boolean isEligible(Credential group, Request request, String table) {
     return Operation.of(request).isAllowed(group, table)
-        && (isReadOnly(request) || permitsFields(group, request));
+        && switch (request) {
+          case Request.Bulk bulk ->
+              bulk.operations().isEmpty()
+                  || bulk.operations().stream().anyMatch(each -> permitsFields(group, each));
+          case Request.ListConflicts _ -> permitsFields(group, request);
+          default -> isReadOnly(request) || permitsFields(group, request);
+        };
   }
 
   private static boolean permitsFields(Credential group, Request request) {
@@ -570,7 +588,12 @@ public final class Gateway {
         return new Response.Admin(Value.from(members));
       }
       if (request instanceof Request.Count count && response instanceof Response.Counts counts) {
-        return CountPolicy.restrictResponse(credential, count, counts);
+        boolean omitsRecords =
+            session.getUser() != null && combineCredentials(session, request).omitsRecords();
+        return CountPolicy.restrictResponse(
+            credential,
+            count,
+            omitsRecords ? CountPolicy.markSuppressed(counts, counts.groups()) : counts);
       }
       return response;
     }

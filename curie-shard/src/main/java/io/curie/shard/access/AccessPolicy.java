@@ -12,6 +12,7 @@ import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Where;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,10 @@ public final class AccessPolicy {
           restriction.hidesFields() ? WHOLE_RECORD : null;
       case Request.Bulk bulk ->
           bulk.operations().stream()
-              .flatMap(operation -> Stream.ofNullable(findRefusal(restriction, operation)))
+              .flatMap(
+                  operation ->
+                      Stream.ofNullable(
+                          findRefusal(selectMembers(restriction, operation), operation)))
               .findFirst()
               .orElse(null);
       case Request.GetTable _,
@@ -71,6 +75,23 @@ public final class AccessPolicy {
       case Request.Admin admin when admin.findOperation() == AdminOperation.STATUS -> null;
       default -> UNSUPPORTED;
     };
+  }
+
+  /**
+   * Returns the members of {@code restriction} that may make {@code write}, or the first if none
+   * may. The operations of one bulk can need different groups of a user.
+   */
+  public static Restriction selectMembers(Restriction restriction, Request.RecordWrite write) {
+    if (restriction.alternatives().isEmpty()) {
+      return restriction;
+    }
+    List<Restriction> permitting =
+        restriction.listMembers().stream()
+            .filter(member -> findRefusal(member, write) == null)
+            .toList();
+    return permitting.isEmpty()
+        ? restriction.listMembers().getFirst()
+        : Restriction.createUnion(permitting);
   }
 
   /**

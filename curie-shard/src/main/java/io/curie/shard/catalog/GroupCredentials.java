@@ -1,6 +1,7 @@
 package io.curie.shard.catalog;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,26 +41,34 @@ public final class GroupCredentials {
       List<FieldPath> hiddenFields,
       FieldPath limitedField) {}
 
+  /**
+   * @param credential null if the user has no group with permissions
+   * @param omitsRecords whether the request could match records of a group with role {@code count}
+   *     that {@code credential} lacks
+   */
+  public record Combination(@Nullable Credential credential, boolean omitsRecords) {}
+
   private GroupCredentials() {}
 
   /**
    * Returns the union of the {@code credentials} that are eligible for a request, which permits
-   * nothing that none of them permits. A credential with role {@code count} applies only alone, and
-   * only if it includes the records of all higher roles, because the difference of two counts could
-   * reveal a small one. If none is eligible, it returns the one with the highest role for {@code
-   * table}, or null if there is no credential.
+   * nothing that none of them permits. A credential with role {@code count} that must suppress
+   * small counts joins no higher role, because the difference of two counts would reveal them. If
+   * none is eligible, it returns the one with the highest role for {@code table}.
    *
    * @param table null for a request about the whole cluster
    * @param where the request's conditions; a limit that follows from them restricts nothing
    * @param permitsRequest decides among those with equally many other limits
+   * @param isExact whether a credential with role {@code count} gets the whole response
    * @param claimReader returns the values of one of the user's claims, which may be none
    */
-  public static @Nullable Credential combine(
+  public static Combination combine(
       List<Credential> credentials,
       @Nullable String table,
       Where where,
       Predicate<Credential> isEligible,
       Predicate<Credential> permitsRequest,
+      Predicate<Credential> isExact,
       Function<String, List<Value>> claimReader) {
     Comparator<Credential> precedence = createPrecedence(where, permitsRequest);
     List<Credential> resolved =
@@ -68,22 +78,37 @@ public final class GroupCredentials {
             .toList();
     List<Credential> eligible = resolved.stream().filter(isEligible).toList();
     if (eligible.isEmpty()) {
-      return resolved.stream()
-          .min(
-              Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
-                  .thenComparing(HIGHEST_ROLE)
-                  .thenComparing(precedence))
-          .orElse(null);
+      return new Combination(
+          resolved.stream()
+              .min(
+                  Comparator.comparing((Credential each) -> !each.allows(Role.COUNT, table))
+                      .thenComparing(HIGHEST_ROLE)
+                      .thenComparing(precedence))
+              .orElse(null),
+          false);
     }
     List<Credential> merged = mergeGroups(eligible, precedence);
     List<Credential> readers = merged.stream().filter(each -> each.role() != Role.COUNT).toList();
     Credential first =
         merged.stream()
-            .filter(each -> each.role() != Role.COUNT || includesRecords(each, readers, where))
+            .filter(each -> each.role() != Role.COUNT || includesRecords(each, merged, where))
             .findFirst()
-            .orElseThrow();
-    if (first.role() == Role.COUNT) {
-      return first;
+            .orElse(merged.getFirst());
+    if (first.role() == Role.COUNT && includesRecords(first, merged, where)) {
+      return new Combination(first, false);
+    }
+    List<Credential> exact =
+        merged.stream().filter(each -> each.role() != Role.COUNT || isExact.test(each)).toList();
+    List<Credential> suppressing = listUncovered(merged, exact, where);
+    List<Credential> counters =
+        Stream.concat(suppressing.stream(), exact.stream())
+            .filter(each -> each.role() == Role.COUNT)
+            .toList();
+    if (!suppressing.isEmpty() && listUncovered(readers, counters, where).isEmpty()) {
+      return new Combination(createUnion(intersectFields(counters), counters), false);
+    }
+    if (readers.isEmpty()) {
+      return new Combination(createUnion(exact.isEmpty() ? first : exact.getFirst(), exact), false);
     }
     List<Credential> members = new ArrayList<>();
     // Contexts and entity tags hold only for writes with the hidden fields of their read.
@@ -98,7 +123,37 @@ public final class GroupCredentials {
             Comparator.comparing((Credential each) -> !permitsRequest.test(each))
                 .thenComparing(MEMBER_ORDER))
         .forEach(members::add);
-    return createUnion(first, members);
+    exact.stream().filter(each -> each.role() == Role.COUNT).forEach(members::add);
+    return new Combination(createUnion(first, members), !suppressing.isEmpty());
+  }
+
+  /** Returns the {@code credentials} with records for {@code where} that no {@code others} has. */
+  private static List<Credential> listUncovered(
+      List<Credential> credentials, List<Credential> others, Where where) {
+    Set<Credential> otherSet = Sets.newIdentityHashSet();
+    otherSet.addAll(others);
+    return credentials.stream()
+        .filter(each -> !otherSet.contains(each))
+        .filter(each -> !permitsNoRecord(each.getRestriction()))
+        .filter(each -> !each.getRestriction().contradicts(where))
+        .filter(
+            each ->
+                others.stream().noneMatch(other -> includesRecords(other, List.of(each), where)))
+        .toList();
+  }
+
+  /** Returns the first of {@code counters}, with only the fields that each of them may list. */
+  private static Credential intersectFields(List<Credential> counters) {
+    Credential first = counters.getFirst();
+    return new Credential(
+        first.name(),
+        first.role(),
+        first.tables(),
+        first.fields().stream()
+            .filter(field -> counters.stream().allMatch(each -> each.mayListValues(field)))
+            .toList(),
+        first.tokenHash(),
+        first.rules());
   }
 
   private static List<Credential> mergeGroups(

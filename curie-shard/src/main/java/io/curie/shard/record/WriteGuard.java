@@ -8,8 +8,10 @@ import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.rpc.ClientCallback;
@@ -51,13 +53,22 @@ final class WriteGuard {
 
   /** Returns {@code mutation} with its token's restriction and its table's history, if any. */
   Mutation restrictMutation(Mutation mutation) {
+    return restrictMutation(mutation, ClientCallback.getRestriction(callback));
+  }
+
+  /** Applies only those groups of a user that permit {@code operation}. */
+  Mutation restrictMutation(Mutation mutation, Request.RecordWrite operation) {
+    return restrictMutation(
+        mutation, AccessPolicy.selectMembers(ClientCallback.getRestriction(callback), operation));
+  }
+
+  private Mutation restrictMutation(Mutation mutation, Restriction restriction) {
     if (callback instanceof ClientRequest origin && origin.refusal() != null) {
       return new Mutation.Refuse(origin.refusal());
     }
     if (mutation instanceof Mutation.Refuse) {
       return mutation;
     }
-    Restriction restriction = ClientCallback.getRestriction(callback);
     Mutation restricted =
         restriction.isEmpty() ? mutation : new Mutation.Restricted(restriction, mutation);
     if (mutation instanceof Mutation.Erase) {

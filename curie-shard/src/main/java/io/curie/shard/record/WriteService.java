@@ -139,7 +139,7 @@ public final class WriteService {
           var key = RecordKey.of(table.name(), operation.key());
           WriteCommand draft = createDraft(guard.getTable(), key, operation);
           return new WriteCommand(
-              key, guard.restrictMutation(draft.mutation()), draft.context(), NO_ID);
+              key, guard.restrictMutation(draft.mutation(), operation), draft.context(), NO_ID);
         };
     new AtomicBulk(siteClient, guard, bulk, batchId, partFactory, callback).send();
   }
@@ -190,7 +190,7 @@ public final class WriteService {
             EncodedWrite.of(
                 new WriteCommand(
                     key,
-                    guard.restrictMutation(draft.mutation()),
+                    guard.restrictMutation(draft.mutation(), operation),
                     draft.context(),
                     guard.restrictId(ids.get(operationIndex, key))),
                 ids instanceof CallerKeyIds),
