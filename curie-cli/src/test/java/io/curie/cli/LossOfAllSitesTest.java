@@ -73,16 +73,46 @@ final class LossOfAllSitesTest {
   }
 
   @Test
-  void salvagedSuccessorIsSuspendedOnlyIfTheClusterAcceptsNoPredecessor() throws IOException {
+  void salvagedSuccessorIsSuspendedIfTheClusterHasRotatedItsPredecessor() throws IOException {
     execute("token create lab --role read").assertSuccess();
     execute("verify --wait 120").assertSuccess();
+    Path tokenFile = rotateInLostSite("lab", "site salvage --yes " + backups);
+    execute("token rotate lab --grace-hours 0 --site 1").assertSuccess();
+    execute("verify --wait 120").assertSuccess();
+
+    execute("site rejoin " + backups).assertSuccess();
+
+    execute("get cases k --token-file " + tokenFile).assertFailure(1, "suspended");
+  }
+
+  @Test
+  void restoreRefusesToEndItsOwnToken() throws IOException {
+    String token = execute("token create operator --role admin").assertSuccess().output();
+    String option = " --token-file " + Files.writeString(directory.resolve("old-token"), token);
+    execute("verify --wait 120").assertSuccess();
+    rotateInLostSite("operator", "backup create " + backups);
+
+    execute("backup restore " + backups + option).assertFailure(2, "another name");
+
+    execute("get cases k" + option).assertSuccess();
+  }
+
+  /** Returns a file with the successor, which only the result of {@code saveCommand} holds. */
+  private Path rotateInLostSite(String name, String saveCommand) throws IOException {
     cluster.kill(cluster.listNodes(1));
-    String token = execute("token rotate lab --grace-hours 0").assertSuccess().output();
-    Path tokenFile = Files.writeString(directory.resolve("token"), token);
-    execute("site salvage --yes " + backups).assertSuccess();
+    String token = execute("token rotate " + name + " --grace-hours 0").assertSuccess().output();
+    execute(saveCommand).assertSuccess();
     cluster.wipe(cluster.listNodes(0));
     cluster.restart(cluster.listNodes(1));
     execute("verify --wait 120").assertSuccess();
+    return Files.writeString(directory.resolve("token"), token);
+  }
+
+  @Test
+  void salvagedSuccessorIsSuspendedOnlyIfTheClusterAcceptsNoPredecessor() throws IOException {
+    execute("token create lab --role read").assertSuccess();
+    execute("verify --wait 120").assertSuccess();
+    Path tokenFile = rotateInLostSite("lab", "site salvage --yes " + backups);
     execute("get cases k --token-file " + tokenFile).assertFailure(1, "unknown");
 
     execute("site rejoin " + backups).assertSuccess();

@@ -7,6 +7,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -177,13 +178,7 @@ final class FeedScenarioTest {
     ahead.readAllPages(1);
     exact.readAllPages(1);
 
-    Value actors =
-        new SiteOperator(sites, 1).execute("site.describe", Map.of("name", "site0")).get("actors");
-    for (int site : List.of(1, 2)) {
-      new SiteOperator(sites, site)
-          .execute("site.retire", Map.of("name", "site0", "actors", actors));
-    }
-    sites.runSeconds(30);
+    retireFirstSite();
 
     assertThat(ahead.requestPage(1, 10))
         .isInstanceOfSatisfying(
@@ -191,6 +186,34 @@ final class FeedScenarioTest {
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
     exact.readAllPages(1);
     assertThat(exact.records).isEqualTo(sites.scan(1));
+  }
+
+  @Test
+  void retirementExpiresACursorWhoseEmptyScanHasShownALostDelete() {
+    writeRecords(0, "replicated", 1);
+    sites.runSeconds(4);
+    sites.isolate(0);
+    sites.cluster.call(
+        0, new Request.DeleteRecord(TABLE, "replicated0", null, Requirement.NONE, true, null));
+    var consumer = new Consumer(ANY_SITE);
+    assertThat(consumer.readAllPages(0)).isEmpty();
+    sites.cluster.getNodes(0).forEach(SimulatedNode::wipe);
+    sites.runSeconds(5);
+    consumer.readAllPages(1);
+
+    retireFirstSite();
+
+    assertThat(consumer.getErrorCode(1)).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  private void retireFirstSite() {
+    Value actors =
+        new SiteOperator(sites, 1).execute("site.describe", Map.of("name", "site0")).get("actors");
+    for (int site : List.of(1, 2)) {
+      new SiteOperator(sites, site)
+          .execute("site.retire", Map.of("name", "site0", "actors", actors));
+    }
+    sites.runSeconds(30);
   }
 
   @Test

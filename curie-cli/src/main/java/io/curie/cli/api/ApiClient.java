@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
+import io.curie.shard.catalog.Credential;
 import io.curie.support.HttpClient;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
@@ -394,5 +395,9 @@ public final class ApiClient {
   /** Returns the {@code HOST:PORT} of the first URL. */
   public String getFirstEndpoint() {
     return URI.create(urls.getFirst()).getRawAuthority();
+  }
+
+  public String getTokenHash() {
+    return Credential.hashToken(token);
   }
 }

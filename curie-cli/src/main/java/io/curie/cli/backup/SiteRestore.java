@@ -82,6 +82,7 @@ public record SiteRestore(
     }
     var comparison = BackupComparison.read(site, directory, manifest);
     comparison.checkMergeable();
+    checkOwnToken(manifest);
     Map<String, Object> arguments = createArguments(manifest);
     new RestoreCheck(comparison, arguments).checkSites(otherSites, isForced, warnings);
     boolean hasChanged =
@@ -127,26 +128,40 @@ public record SiteRestore(
         progress.addRows(1, Math.min(1, (double) sentCount.incrementAndGet() / expectedCount));
   }
 
+  /** The restore suspends the successor of a token that it expires, so neither could repeat it. */
+  private void checkOwnToken(Manifest manifest) throws IOException {
+    Credentials credentials = BackupCatalog.readCatalog(directory, manifest).getCredentials();
+    String hash = site.getTokenHash();
+    if (credentials.isReplaced(hash)
+        && credentials.getExpiryMillis(hash) <= System.currentTimeMillis()) {
+      throw new IllegalArgumentException(
+          "backup %s holds a rotation that ends this command's token; create an admin token with another name, and restore with that"
+              .formatted(manifest.id()));
+    }
+  }
+
   /**
    * A token in the backup may have been revoked since, so it must not be valid on admission. A
    * salvage's successor of a valid token is exempt, because the merge also expires that token.
    */
   void suspendTokens(Manifest manifest) throws IOException {
     Credentials credentials = BackupCatalog.readCatalog(directory, manifest).getCredentials();
-    Map<List<String>, List<String>> hashesByLineages = new HashMap<>();
+    Map<List<String>, List<String>> hashesByPredecessors = new HashMap<>();
     for (Credential credential : credentials.getAll()) {
-      List<String> lineages =
-          manifest.salvage() == null ? List.of() : credentials.listInheritedLineages(credential);
-      hashesByLineages
-          .computeIfAbsent(lineages, _ -> new ArrayList<>())
+      List<String> predecessors =
+          manifest.salvage() == null
+              ? List.of()
+              : credentials.listPredecessors(credential.tokenHash());
+      hashesByPredecessors
+          .computeIfAbsent(predecessors, _ -> new ArrayList<>())
           .add(credential.tokenHash());
     }
-    for (var group : hashesByLineages.entrySet()) {
+    for (var group : hashesByPredecessors.entrySet()) {
       for (List<String> hashes : Lists.partition(group.getValue(), SUSPENSION_BATCH_SIZE)) {
         Map<String, Object> arguments =
             new HashMap<>(Map.of("vector", manifest.vector(), "token_hashes", hashes));
         if (!group.getKey().isEmpty()) {
-          arguments.put("lineages", group.getKey());
+          arguments.put("predecessors", group.getKey());
         }
         site.send(ApiRequest.administer(AdminOperation.CREDENTIAL_SUSPEND, arguments));
       }

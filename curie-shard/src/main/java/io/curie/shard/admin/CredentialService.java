@@ -421,15 +421,15 @@ public final class CredentialService {
 
   /** A restore cannot revive a token that the site holds anyway. */
   private Plan planSuspension(Credentials current, AdminArguments arguments) {
-    arguments.checkNames("vector", "token_hashes", "lineages");
-    List<String> lineages =
-        arguments.contains("lineages") ? arguments.getStrings("lineages") : List.of();
-    // A revocation of these successors would also have ended the valid tokens of their lineages.
-    if (!lineages.isEmpty()
-        && lineages.stream()
-            .allMatch(
-                lineage ->
-                    current.hasValidToken(lineage, directory.getLayout(), clock.getWallMillis()))) {
+    arguments.checkNames("vector", "token_hashes", "predecessors");
+    List<String> predecessors =
+        arguments.contains("predecessors") ? arguments.getStrings("predecessors") : List.of();
+    // A revocation or a rotation of these successors here would have affected their predecessors.
+    if (predecessors.stream()
+        .anyMatch(
+            hash ->
+                current.findValid(hash, directory.getLayout(), clock.getWallMillis()) != null
+                    && !current.isReplaced(hash))) {
       return new Plan(List.of(), Map.of());
     }
     VersionVector vector = arguments.decode("vector", VersionVector::decode);

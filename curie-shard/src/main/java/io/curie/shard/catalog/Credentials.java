@@ -173,23 +173,9 @@ public final class Credentials {
         : credentialsByHash.get(tokenHash);
   }
 
-  /**
-   * Returns the lineages that {@code credential} has inherited, or none unless a rotation issued
-   * it.
-   */
-  public List<String> listInheritedLineages(Credential credential) {
-    return lineagesByHash.get(credential.tokenHash()).stream()
-        .filter(lineage -> successorsByLineage.containsEntry(lineage, credential))
-        .toList();
-  }
-
-  /** Returns whether some valid token belongs to {@code lineage}. */
-  public boolean hasValidToken(String lineage, SiteLayout layout, long nowMillis) {
-    return lineagesByHash.entries().stream()
-        .anyMatch(
-            entry ->
-                entry.getValue().equals(lineage)
-                    && findValid(entry.getKey(), layout, nowMillis) != null);
+  /** Returns the hashes of the tokens that the rotation which issued {@code tokenHash} has read. */
+  public List<String> listPredecessors(String tokenHash) {
+    return List.copyOf(predecessorsByHash.get(tokenHash));
   }
 
   /** Returns the valid credentials of {@code groups}. */

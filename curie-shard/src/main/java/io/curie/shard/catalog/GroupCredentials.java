@@ -42,6 +42,8 @@ public final class GroupCredentials {
       FieldPath limitedField) {}
 
   /**
+   * The permissions of a user for one request.
+   *
    * @param credential null if the user has no group with permissions
    * @param omitsRecords whether the request could match records of a group with role {@code count}
    *     that {@code credential} lacks

@@ -218,7 +218,9 @@ public final class ChangeFeedRead {
   /** The page's replicas may know a later epoch than this shard, so it reads the register. */
   private void findShownEpochs() {
     VersionVector earlier = requestCursor.shownEpochs();
-    if ((changesByKey.isEmpty() && earlier.get(actor) != Long.MAX_VALUE)
+    // A page of the scan shows a delete by omitting its record.
+    boolean hasScanned = request.cursor() == null || requestCursor.scan() != null;
+    if ((changesByKey.isEmpty() && !hasScanned && earlier.get(actor) != Long.MAX_VALUE)
         || siteClient.environment().cluster().sites().size() == 1) {
       respond(earlier);
       return;

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param actor the incarnation to which {@code positions} and {@code digest} belong
  * @param scan the rest of the initial scan, or null
  * @param shownEpochs cover every change that the consumer has received from any site; the cursors
- *     of release 0.3.0 lack them, and count as having shown all epochs of their incarnation
+ *     of release 0.3.0 lack them, and count as having shown all epochs of each incarnation that
+ *     they may have read
  */
 record FeedCursor(
     int actor,
@@ -64,17 +65,24 @@ record FeedCursor(
       throw new CurieException(
           ErrorCode.CURSOR_EXPIRED, "cursor is from version 0.1.0; start the feed again");
     }
-    return new FeedCursor(
-        actor,
-        positions,
-        scan,
-        payload.readLong(),
+    long digest = payload.readLong();
+    Extension extension =
         payload.hasRemaining()
             ? FeedCursorExtensionCodec.decode(payload)
-            : Extension.createInitial(ScanSegment.WHOLE_TABLE, null),
-        payload.hasRemaining()
-            ? VersionVector.decode(payload)
-            : VersionVector.EMPTY.with(actor, Long.MAX_VALUE));
+            : Extension.createInitial(ScanSegment.WHOLE_TABLE, null);
+    VersionVector shownEpochs =
+        payload.hasRemaining() ? VersionVector.decode(payload) : boundShownEpochs(actor, extension);
+    return new FeedCursor(actor, positions, scan, digest, extension, shownEpochs);
+  }
+
+  /** A cursor of release 0.3.0 that has moved does not name the incarnation that it came from. */
+  private static VersionVector boundShownEpochs(int actor, Extension extension) {
+    VersionVector shown = VersionVector.EMPTY.with(actor, Long.MAX_VALUE);
+    VersionVector moved = extension.movedEpochs();
+    for (int index = 0; moved != null && index < moved.size(); index++) {
+      shown = shown.with(moved.getActor(index), Long.MAX_VALUE);
+    }
+    return shown;
   }
 
   ByteWriter encode() {
