@@ -87,7 +87,7 @@ final class Connection {
     this.node = node;
     var hello = new ByteWriter();
     token = options.tokenSupplier().get();
-    new Hello(token, shardIndex).encode(hello);
+    new Hello(token, shardIndex, /* readsTableOptions= */ true).encode(hello);
     checksSite = node.getSite().mayBeForeign(node);
     output = ByteBuffer.wrap(hello.toByteArray());
     loop.resolve(node.getAddress(), this::connect);

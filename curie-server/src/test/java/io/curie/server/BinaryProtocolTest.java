@@ -19,13 +19,11 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BinaryProtocolTest {
   private static final Request GET = new Request.Get("cases", "k", null);
@@ -73,16 +71,46 @@ final class BinaryProtocolTest {
   }
 
   @Test
-  @ExpectedToFail("clients of 0.2.0 and 0.3.0 send the same bytes, and the latter need the tag 123")
-  void listOfTablesHasATagThatRelease020Reads() throws IOException {
-    node.script =
-        _ -> new Response.Tables(List.of(new Response.TableInfo("audits", true, Map.of(), 30)));
-    authenticate();
-    Frames.writeRequest(1, new Request.ListTables(), output);
-    flush();
+  void listOfTablesHasATagThatRelease020Reads() throws Exception {
+    try (var client = new ReleasedClient(node, /* isRelease020= */ true)) {
+      assertThat(client.listTables())
+          .containsExactly(new Response.TableInfo("audits", /* requireContext= */ true));
+    }
+  }
 
-    var input = new DataInputStream(socket.getInputStream());
-    assertThat(input.readNBytes(input.readInt())[Long.BYTES]).isEqualTo((byte) 13);
+  @Test
+  void release030GetsTheHistoryAlsoBesideRelease020() throws Exception {
+    try (var earlier = new ReleasedClient(node, /* isRelease020= */ true);
+        var later = new ReleasedClient(node, /* isRelease020= */ false)) {
+      for (int round = 0; round < 3; round++) {
+        assertThat(later.listTables()).containsExactly(ReleasedClient.TABLE);
+        assertThat(earlier.listTables()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void repeatedProgramGetsTheFullLayoutAtOnce() throws Exception {
+    for (int round = 0; round < 10; round++) {
+      try (var client = new ReleasedClient(node, /* isRelease020= */ false)) {
+        assertThat(client.listTables()).containsExactly(ReleasedClient.TABLE);
+        assertThat(client.getConnectionCount()).isOne();
+      }
+    }
+  }
+
+  @Test
+  void helloWithTableOptionsGetsTheFullLayoutBesideRelease020() throws Exception {
+    try (var earlier = new ReleasedClient(node, /* isRelease020= */ true)) {
+      earlier.listTables();
+      new Hello(FakeNode.TOKEN, 0, /* readsTableOptions= */ true).encode(output);
+      Frames.writeRequest(1, new Request.ListTables(), output);
+      flush();
+
+      assertThat(readReply().response()).isEqualTo(DONE);
+      assertThat(readReply())
+          .isEqualTo(new Reply(1, new Response.Tables(List.of(ReleasedClient.TABLE))));
+    }
   }
 
   @Test

@@ -51,6 +51,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private final MemoryPool.Account requestMemory;
   private final ConnectionLimits.Output output;
   private final Session session;
+  private final TableLayouts.@Nullable Selector tableLayout;
   private final ConnectionLimits.Deadline readDeadline;
   private final ConnectionLimits.Deadline writeDeadline;
   private final ArrivalTracker arrivals;
@@ -67,7 +68,12 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private boolean isDecoding;
   private boolean isInputShutdown;
 
-  BinaryConnection(Channel channel, Gateway gateway, Session session) {
+  BinaryConnection(
+      Channel channel,
+      Gateway gateway,
+      Session session,
+      TableLayouts.@Nullable Selector tableLayout) {
+    this.tableLayout = tableLayout;
     this.channel = channel;
     this.gateway = gateway;
     this.session = session;
@@ -217,7 +223,9 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(long requestId, Response response, boolean isDiscardable) {
     int frameOffset = responses.size();
-    Frames.writeResponse(requestId, response, responses);
+    Response written =
+        tableLayout == null ? response : tableLayout.selectLayout(requestId, response, responses);
+    Frames.writeResponse(requestId, written, responses);
     if (isDiscardable && !output.hasCapacity(responses.size() - frameOffset)) {
       responses.truncate(frameOffset);
       respond(requestId, Gateway.OVERLOADED);
@@ -284,6 +292,9 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (tableLayout != null) {
+      tableLayout.recordClose();
+    }
     if (content != null) {
       requestMemory.release(getReservedBytes(content.length));
       content = null;
