@@ -2,6 +2,9 @@ package io.curie.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
@@ -14,12 +17,11 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.TypedValueCodec;
 import io.curie.protocol.Value;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,13 @@ import org.jspecify.annotations.Nullable;
  * column that was removed from it. Immutable.
  */
 final class CellDigests {
-  static final CellDigests NONE = new CellDigests(new long[0]);
+  static final CellDigests NONE = new CellDigests(new long[0], "");
 
+  /** Is no character of Base64. */
+  static final char PROBE_SEPARATOR = '.';
+
+  private static final int VALUE_PROBE_INDEX = 0;
+  private static final int NAME_PROBE_INDEX = 1;
   private static final int DIGEST_BITS = 48;
   private static final HashFunction UNKEYED_HASH = Hashing.sipHash24();
   private static final String CONFLICT_TRAIT = "conflict";
@@ -54,9 +61,23 @@ final class CellDigests {
       return new Matcher(hash, paths);
     }
 
-    /** Returns whether {@code path} is what a legacy encoding leaves of an exported one. */
-    boolean isDamagedPath(FieldPath path) {
-      return contains(digestPathTrait(hash, getPathTrait(exportedPaths.getOrDefault(path, path))));
+    EncodingLosses.Probe getValueProbe() {
+      return checkProbe(VALUE_PROBE_INDEX);
+    }
+
+    EncodingLosses.Probe getNameProbe() {
+      return checkProbe(NAME_PROBE_INDEX);
+    }
+
+    private EncodingLosses.Probe checkProbe(int index) {
+      if (!contains(digestProbe(hash, index, ""))) {
+        return EncodingLosses.Probe.ABSENT;
+      }
+      // The text starts with a separator.
+      String probe = Iterables.get(Splitter.on(PROBE_SEPARATOR).split(probes), index + 1, "");
+      return !probe.isEmpty() && contains(digestProbe(hash, index, probe))
+          ? EncodingLosses.Probe.INTACT
+          : EncodingLosses.Probe.DAMAGED;
     }
 
     /** Returns whether the field had no column, so that only {@code _extra} held it. */
@@ -84,8 +105,10 @@ final class CellDigests {
   }
 
   private final long[] sortedDigests;
+  private final String probes;
 
-  private CellDigests(long[] sortedDigests) {
+  private CellDigests(long[] sortedDigests, String probes) {
+    this.probes = probes;
     this.sortedDigests = sortedDigests;
   }
 
@@ -114,8 +137,6 @@ final class CellDigests {
     if (layout != null) {
       SpreadsheetConversions.listKeyTraits(key)
           .forEach(trait -> digests.add(digestKeyTrait(trait)));
-      listDamagedPathTraits(content.fields().keySet())
-          .forEach(trait -> digests.add(digestPathTrait(hash, trait)));
     }
     content
         .fields()
@@ -134,20 +155,37 @@ final class CellDigests {
                     .forEach(trait -> digests.add(digestTrait(hash, path, trait)));
               }
             });
-    return new CellDigests(digests.build().sorted().toArray());
+    String probes = layout == null ? "" : addProbes(hash, content, digests);
+    return new CellDigests(digests.build().sorted().toArray(), probes);
   }
 
-  private static Set<String> listDamagedPathTraits(Set<FieldPath> paths) {
-    Set<String> traits = new HashSet<>();
-    paths.forEach(path -> traits.addAll(EncodingLosses.listRemainderTraits(path.toString())));
-    if (!traits.isEmpty()) {
-      paths.forEach(path -> traits.remove(getPathTrait(path)));
+  /** Returns the probes of the values and the names, each after a {@link #PROBE_SEPARATOR}. */
+  private static String addProbes(
+      HashFunction hash, RecordContent content, LongStream.Builder digests) {
+    var values = new StringBuilder();
+    var names = new StringBuilder();
+    content
+        .fields()
+        .forEach(
+            (path, candidates) -> {
+              values.append(EditedCells.formatText(candidates.getFirst()));
+              path.segments().forEach(names::append);
+            });
+    List<String> probes = Stream.of(values, names).map(LegacyEncodings::createProbe).toList();
+    var text = new StringBuilder();
+    for (int index = 0; index < probes.size(); index++) {
+      text.append(PROBE_SEPARATOR).append(probes.get(index));
+      if (!probes.get(index).isEmpty()) {
+        digests.add(digestProbe(hash, index, ""));
+        digests.add(digestProbe(hash, index, probes.get(index)));
+      }
     }
-    return traits;
+    return CharMatcher.is(PROBE_SEPARATOR).trimTrailingFrom(text);
   }
 
-  private static String getPathTrait(FieldPath path) {
-    return EncodingLosses.getRemainderTrait(path.toString());
+  /** Returns the text that an encoding changes if it changes the row's values or names. */
+  String getProbes() {
+    return probes;
   }
 
   void encode(ByteWriter writer) {
@@ -160,7 +198,7 @@ final class CellDigests {
     }
   }
 
-  static CellDigests decode(ByteReader reader) {
+  static CellDigests decode(ByteReader reader, String probes) {
     var digests = new long[reader.readCount()];
     Arrays.setAll(
         digests,
@@ -168,7 +206,7 @@ final class CellDigests {
             Integer.toUnsignedLong(reader.readInt()) << 16
                 | reader.readByte() << 8
                 | reader.readByte());
-    return new CellDigests(digests);
+    return new CellDigests(digests, probes);
   }
 
   /**
@@ -209,8 +247,9 @@ final class CellDigests {
     return digestKeyTrait(HIDDEN_TRAIT + " " + path.segments().getFirst());
   }
 
-  private static long digestPathTrait(HashFunction hash, String trait) {
-    return computeDigest(hash, new ByteWriter().writeByte(3).writeString(trait));
+  /** An empty {@code probe} gives the digest which records that the row had one. */
+  private static long digestProbe(HashFunction hash, int index, String probe) {
+    return computeDigest(hash, new ByteWriter().writeByte(3).writeByte(index).writeString(probe));
   }
 
   private static long digestValues(HashFunction hash, FieldPath path, List<TypedValue> values) {

@@ -61,10 +61,12 @@ final class EditedCells {
         .forEach(
             (path, values) -> {
               List<TypedValue> storedValues = storedFields.getOrDefault(path, List.of());
-              if (!storedFields.containsKey(path) && export.isDamagedPath(path)) {
+              if (!storedFields.containsKey(path)
+                  && export.getNameProbe() == EncodingLosses.Probe.DAMAGED
+                  && !export.hasValues(path, values)) {
                 throw CurieException.invalidRequest(
                     CONVERSION_ERROR
-                        + "the name %s, which has lost non-ASCII characters; save the export as UTF-8"
+                        + "the name %s, because its row's names have lost non-ASCII characters; save the export as UTF-8"
                             .formatted(path));
               }
               // A user resolves a conflict, and has no reason to edit its values.
@@ -140,7 +142,8 @@ final class EditedCells {
         ? mayBeConverted(row, path, cell, stored, export)
         : !row.isUnicode()
             && !export.hasValues(path, toValues(Value.of(cell)))
-            && EncodingLosses.mayBeDamaged(cell, trait -> export.hasTrait(path, trait), null);
+            && EncodingLosses.mayBeDamaged(
+                cell, trait -> export.hasTrait(path, trait), export.getValueProbe());
   }
 
   /** The {@code text} is that of the parsed value, without padding. */
@@ -162,10 +165,11 @@ final class EditedCells {
     return !text.equals(exported)
         && (SpreadsheetConversions.mayBeConverted(text, hasTrait, exported)
             || (!isCleared
-                && EncodingLosses.mayBeDamaged(cell, hasTrait, exported)
                 && (exported == null
-                    || !EncodingLosses.isLossRefuted(
-                        cell, exported, joinUneditedTexts(row, export)))));
+                    ? EncodingLosses.mayBeDamaged(cell, hasTrait, export.getValueProbe())
+                    : EncodingLosses.mayBeDamaged(cell, exported, export.getValueProbe())
+                        && !EncodingLosses.isLossRefuted(
+                            cell, exported, joinUneditedTexts(row, export)))));
   }
 
   private static String joinUneditedTexts(KeyedContent row, CellDigests.Matcher export) {

@@ -4,25 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.base.Suppliers;
-import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a legacy encoding may have turned an exported text into another. It drops,
  * replaces or approximates the characters that it lacks, and a wrong declaration garbles the
- * others. Like {@link SpreadsheetConversions}, it needs only the traits of the exported text.
+ * others. A {@link Probe} in the row's base shows whether the file has been in such an encoding.
  */
 final class EncodingLosses {
+  /** What has happened to the {@linkplain LegacyEncodings#createProbe probe} of some texts. */
+  enum Probe {
+    /** The texts were ASCII, or release 0.3.0 has exported them. */
+    ABSENT,
+    INTACT,
+    DAMAGED
+  }
+
   private static final String NON_ASCII_TRAIT = "non-ascii";
 
   private static final CharMatcher ASCII = CharMatcher.ascii();
@@ -41,51 +45,29 @@ final class EncodingLosses {
           .splitToStream("ŁL łl ĐD đd ØO øo ıi ĦH ħh ŦT ŧt ≥= ≤= −- ‐- ‑- –- —- ‘' ’' “\" ”\"")
           .collect(Collectors.toMap(pair -> pair.codePointAt(0), pair -> pair.substring(1)));
 
-  private static final List<Charset> LEGACY_CHARSETS =
-      Splitter.on(' ')
-          .splitToStream(
-              "US-ASCII ISO-8859-1 ISO-8859-2 ISO-8859-15 windows-1250 windows-1251 windows-1252"
-                  + " windows-1253 windows-1254 windows-1255 windows-1256 windows-1257 windows-1258"
-                  + " x-windows-874 x-MacRoman IBM437 IBM850 windows-31j GBK Big5 x-windows-949")
-          .map(Charset::forName)
-          .toList();
-
-  private static final Supplier<List<CharMatcher>> REPERTOIRES =
-      Suppliers.memoize(
-          () ->
-              LEGACY_CHARSETS.stream()
-                  .map(Charset::newEncoder)
-                  .map(encoder -> CharMatcher.forPredicate(encoder::canEncode).precomputed())
-                  .toList());
-
   private EncodingLosses() {}
 
   static List<String> listTraits(String text) {
-    return ASCII.matchesAllOf(text)
-        ? List.of()
-        : Stream.concat(
-                Stream.of(NON_ASCII_TRAIT, getAsciiTrait(text), getOriginalTrait(text)),
-                listRemainderTraits(text).stream())
-            .toList();
+    return ASCII.matchesAllOf(text) ? List.of() : List.of(NON_ASCII_TRAIT);
   }
 
-  /**
-   * Tests a {@code cell} that differs from the exported text.
-   *
-   * @param hasTrait tests the {@link #listTraits} of the exported text
-   * @param exported null if unknown
-   */
-  static boolean mayBeDamaged(String cell, Predicate<String> hasTrait, @Nullable String exported) {
-    boolean hasSameAscii = hasTrait.test(getAsciiTrait(cell));
+  /** Tests a {@code cell} that differs from the {@code exported} text. */
+  static boolean mayBeDamaged(String cell, String exported, Probe probe) {
     // This also finds a cell that was edited before it lost its characters.
     boolean hasNewReplacement =
-        exported == null
-            ? REPLACEMENTS.matchesAnyOf(cell) && (hasSameAscii || hasTrait.test(NON_ASCII_TRAIT))
-            : REPLACEMENTS.countIn(cell) > REPLACEMENTS.countIn(exported)
-                && countNonAscii(cell) < countNonAscii(exported);
-    return hasNewReplacement
-        || hasTrait.test(getRemainderTrait(cell))
-        || (hasTrait.test(NON_ASCII_TRAIT) && isGarbled(cell, hasTrait));
+        REPLACEMENTS.countIn(cell) > REPLACEMENTS.countIn(exported)
+            && countNonAscii(cell) < countNonAscii(exported);
+    return !ASCII.matchesAllOf(exported)
+        && (hasNewReplacement
+            || (probe != Probe.INTACT && listRemainders(exported).contains(getRemainder(cell)))
+            || isGarbled(cell, exported));
+  }
+
+  /** Tests a {@code cell} that differs from an unknown text with these {@link #listTraits}. */
+  static boolean mayBeDamaged(String cell, Predicate<String> hasTrait, Probe probe) {
+    boolean wasNonAscii = hasTrait.test(NON_ASCII_TRAIT);
+    return (wasNonAscii && probe == Probe.DAMAGED)
+        || (REPLACEMENTS.matchesAnyOf(cell) && (wasNonAscii || hasTrait.test(getAsciiTrait(cell))));
   }
 
   /**
@@ -102,35 +84,32 @@ final class EncodingLosses {
     return text.codePoints().boxed().collect(Collectors.toCollection(HashSet::new));
   }
 
-  /** Returns the {@link #getRemainderTrait} of each lossy encoding of {@code text}. */
-  static Set<String> listRemainderTraits(String text) {
-    if (ASCII.matchesAllOf(text)) {
-      return Set.of();
-    }
+  /** Returns the {@link #getRemainder} of each lossy encoding of {@code text}. */
+  private static Set<String> listRemainders(String text) {
     Set<String> distinctLosses = new HashSet<>();
-    Set<String> traits = new HashSet<>();
+    Set<String> remainders = new HashSet<>();
     String characters = ASCII.removeFrom(text);
-    for (CharMatcher repertoire : REPERTOIRES.get()) {
+    for (CharMatcher repertoire : LegacyEncodings.listRepertoires()) {
       String lost = repertoire.removeFrom(characters);
       if (!lost.isEmpty() && distinctLosses.add(lost)) {
-        traits.add(getRemainderTrait(repertoire.retainFrom(text)));
-        traits.add(getRemainderTrait(approximateText(text, repertoire)));
+        remainders.add(getRemainder(repertoire.retainFrom(text)));
+        remainders.add(getRemainder(approximateText(text, repertoire)));
       }
     }
-    return traits;
+    return remainders;
   }
 
   /** Ignores the order and number of an array's equal elements, because a set is sorted. */
-  static String getRemainderTrait(String text) {
+  private static String getRemainder(String text) {
     String remainder = IGNORED.removeFrom(text);
-    return "remainder "
-        + (remainder.startsWith("[")
-            ? Splitter.on(',')
-                .splitToStream(JSON_PUNCTUATION.removeFrom(remainder))
-                .sorted()
-                .distinct()
-                .toList()
-            : remainder);
+    return remainder.startsWith("[")
+        ? Splitter.on(',')
+            .splitToStream(JSON_PUNCTUATION.removeFrom(remainder))
+            .sorted()
+            .distinct()
+            .toList()
+            .toString()
+        : remainder;
   }
 
   private static String approximateText(String text, CharMatcher repertoire) {
@@ -150,24 +129,20 @@ final class EncodingLosses {
   }
 
   /** Returns whether {@code cell} is the exported text, decoded in the wrong encoding. */
-  private static boolean isGarbled(String cell, Predicate<String> hasTrait) {
+  private static boolean isGarbled(String cell, String exported) {
     return !ASCII.matchesAllOf(cell)
-        && LEGACY_CHARSETS.stream()
+        && LegacyEncodings.CHARSETS.stream()
             .filter(declared -> declared.newEncoder().canEncode(cell))
             .map(cell::getBytes)
             .flatMap(
                 bytes ->
-                    Stream.concat(Stream.of(UTF_8), LEGACY_CHARSETS.stream())
+                    Stream.concat(Stream.of(UTF_8), LegacyEncodings.CHARSETS.stream())
                         .map(actual -> new String(bytes, actual)))
-            .anyMatch(text -> !text.equals(cell) && hasTrait.test(getOriginalTrait(text)));
+            .anyMatch(exported::equals);
   }
 
   private static int countNonAscii(String text) {
     return ASCII.or(REPLACEMENTS).negate().countIn(text);
-  }
-
-  private static String getOriginalTrait(String text) {
-    return "original " + text;
   }
 
   /** Is the only trait of this class in an export of release 0.3.0. */

@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -18,7 +19,7 @@ import java.util.List;
  *
  * <pre>
  * base = "c" base64url(long(record hash) long(export id) bytes(context) list(long(path hash))
- *                      digests int(checksum))
+ *                      digests int(checksum)) ["." value probe ["." name probe]]
  * </pre>
  *
  * @param recordHash from {@link Origin#hashRecord}
@@ -54,18 +55,20 @@ record ExportBase(
                   + " these rows to a table that lacks them, set --skip %1$s")
               .formatted(NAME));
     }
+    // A legacy encoding may have changed the probes, so the checksum does not cover them.
+    String encoded = Splitter.on(CellDigests.PROBE_SEPARATOR).split(text).iterator().next();
     try {
       var reader =
           new ByteReader(
               Base64.getUrlDecoder()
-                  .decode(text.startsWith(PREFIX) ? text.substring(PREFIX.length()) : ""));
+                  .decode(text.startsWith(PREFIX) ? encoded.substring(PREFIX.length()) : ""));
       var base =
           new ExportBase(
               reader.readLong(),
               reader.readLong(),
               reader.readBytes(),
               reader.readList(ByteReader::readLong),
-              CellDigests.decode(reader));
+              CellDigests.decode(reader, text.substring(encoded.length())));
       if (computeChecksum(reader.array(), reader.position()) == reader.readInt()) {
         return base;
       }
@@ -81,7 +84,9 @@ record ExportBase(
     writer.writeBytes(context).writeList(selection, (hash, output) -> output.writeLong(hash));
     digests.encode(writer);
     writer.writeInt(computeChecksum(writer.array(), writer.size()));
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    return PREFIX
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray())
+        + digests.getProbes();
   }
 
   boolean isMissing() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,21 @@ final class SummaryRows {
       Pattern.compile(
           "(?i)(overall |grand )?(average|avg|mean|median|mode|min(imum)?|max(imum)?|count|range"
               + "|variance|sd|st(d|andard)?\\.? ?dev(iation)?)\\b:?");
+
+  /** Some of these are also names, so they count only where any unknown word is in doubt. */
+  private static final Pattern TRANSLATED_STATISTIC_LABEL =
+      Pattern.compile(
+          "(?iu)mittel|durchschnitt|standardab|anzahl|moy|écart|promedio|m[eéė]di|desvi|deviaz"
+              + "|gemiddel|medel|keski|średni|průměr|átlag|ortalama|m[aá]x|m[ií]n|massim|maks"
+              + "|средн|медиан|макс|мин|平均|中位|中央|最大|最小|평균|متوسط");
+
+  /** An abbreviation such as the NTC of a laboratory's control. */
+  private static final Pattern CODE_LABEL = Pattern.compile("\\p{Lu}{1,4}");
+
   private static final Pattern CATEGORY_LABEL =
       Pattern.compile("(?i)others?|unknown|unspecified|missing|not (known|stated|specified)");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher DECIMAL_MARKS = CharMatcher.anyOf(".,");
   private static final CharMatcher NUMBER_PUNCTUATION = CharMatcher.anyOf(".,' \u00A0\u202F%$€£");
 
   /** The sum of a column's numbers, for one meaning of their punctuation. */
@@ -64,6 +77,8 @@ final class SummaryRows {
     final char decimalMark;
     final boolean isSubtotal;
     double value;
+    double sumOfSquares;
+    long numberCount;
     long addendCount;
     double minimum = Double.POSITIVE_INFINITY;
     double maximum = Double.NEGATIVE_INFINITY;
@@ -72,12 +87,28 @@ final class SummaryRows {
       this.decimalMark = decimalMark;
       this.isSubtotal = isSubtotal;
     }
+
+    /** Returns whether {@code cell} is the rounded mean or deviation, or the count. */
+    boolean hasStatistic(String cell) {
+      double number = parseNumber(cell, decimalMark);
+      int markIndex = cell.lastIndexOf(decimalMark);
+      int scale = markIndex < 0 ? 0 : DIGITS.countIn(cell.substring(markIndex));
+      double tolerance = Math.pow(10, -scale) / 2 + RELATIVE_TOLERANCE * Math.abs(number);
+      double squaredError = sumOfSquares - value * value / numberCount;
+      return DoubleStream.of(
+              numberCount,
+              value / numberCount,
+              Math.sqrt(squaredError / numberCount),
+              Math.sqrt(squaredError / (numberCount - 1)))
+          .anyMatch(statistic -> Math.abs(number - statistic) <= tolerance);
+    }
   }
 
   private static final class Column {
     final List<Sum> sums =
         List.of(new Sum('.', false), new Sum(',', false), new Sum('.', true), new Sum(',', true));
     boolean hasOnlyTexts = true;
+    boolean hasOnlyIntegers = true;
 
     /** Returns how many numbers add up to {@code cell}, or 0 if it is no sum. */
     long countAddends(String cell) {
@@ -91,6 +122,12 @@ final class SummaryRows {
       return count;
     }
 
+    /** Returns whether {@code cell} was probably computed from the cells above it. */
+    boolean isComputed(String cell) {
+      return (hasOnlyIntegers && DECIMAL_MARKS.matchesAnyOf(cell))
+          || sums.stream().anyMatch(sum -> sum.hasStatistic(cell));
+    }
+
     boolean isExtreme(String cell) {
       return sums.stream()
           .anyMatch(
@@ -102,6 +139,7 @@ final class SummaryRows {
 
     void addCell(String cell, boolean mayBeTotal) {
       hasOnlyTexts &= !cell.isEmpty();
+      hasOnlyIntegers &= DECIMAL_MARKS.matchesNoneOf(cell);
       for (Sum sum : sums) {
         double number = parseNumber(cell, sum.decimalMark);
         if (!Double.isFinite(number)) {
@@ -109,6 +147,8 @@ final class SummaryRows {
         }
         hasOnlyTexts = false;
         sum.value += number;
+        sum.sumOfSquares += number * number;
+        sum.numberCount++;
         sum.addendCount += number == 0 ? 0 : 1;
         if (!mayBeTotal) {
           sum.minimum = Math.min(sum.minimum, number);
@@ -121,6 +161,8 @@ final class SummaryRows {
       for (Sum sum : sums) {
         if (sum.isSubtotal) {
           sum.value = 0;
+          sum.sumOfSquares = 0;
+          sum.numberCount = 0;
           sum.addendCount = 0;
           sum.minimum = Double.POSITIVE_INFINITY;
           sum.maximum = Double.NEGATIVE_INFINITY;
@@ -203,9 +245,26 @@ final class SummaryRows {
         || (!lacksText && isPersonInsteadOfExtreme(texts))) {
       return null;
     }
-    return label.matches() || (followsIds && lacksText && recordCount >= MIN_ADDEND_COUNT)
+    return label.matches()
+            || (followsIds
+                && lacksText
+                && recordCount >= MIN_ADDEND_COUNT
+                && hasSignOfStatistics(texts))
         ? Kind.POSSIBLE_STATISTICS
         : null;
+  }
+
+  /** A record can have a column's extreme too, so that is no sign beside a code. */
+  private boolean hasSignOfStatistics(List<String> texts) {
+    String label = texts.get(labelIndex);
+    boolean isCode = CODE_LABEL.matcher(label).matches();
+    return TRANSLATED_STATISTIC_LABEL.matcher(label).lookingAt()
+        || IntStream.range(0, texts.size())
+            .filter(index -> index != labelIndex)
+            .anyMatch(
+                index ->
+                    columns[index].isComputed(texts.get(index))
+                        || (!isCode && columns[index].isExtreme(texts.get(index))));
   }
 
   /** Max and Min are also names. A person's row has numbers, but none is a column's extreme. */

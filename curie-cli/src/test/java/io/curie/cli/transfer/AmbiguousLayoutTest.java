@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import guesses neither a file's separator nor which of its rows are records. */
 final class AmbiguousLayoutTest {
@@ -83,9 +82,6 @@ final class AmbiguousLayoutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the row has the form of an average whose label is in another language",
-      withExceptions = AssertionError.class)
   void lastRecordWithAWordForItsIdAndOnlyNumbersIsRead() throws IOException {
     assertThat(readRows(Format.CSV, (CASES + "NTC,,40,").getBytes(UTF_8)).getLast())
         .startsWith("{");
@@ -152,6 +148,11 @@ final class AmbiguousLayoutTest {
           Average,,35,/Median,,22,/Max,,40,  => 3
           Mean age,,35,/c4,Di,7,open         => 1
           Mittelwert,,35,/Maximalwert,,40,   => 2
+          Meðaltal,,28,                      => 1
+          MW,,27.67,                         => 1
+          Frávik,,10.7,                      => 1
+          Hæsta,,40,                         => 1
+          control,,35,                       => 0
           Max,Max,35,open                    => 0
           pending,,35,/c4,Di,7,open          => 0
           c4,Di,unknown,closed               => 0

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.CharMatcher;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Value;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -22,11 +24,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class EditedCellsTest {
   private static final FieldPath PATH = FieldPath.of("field");
   private static final RecordContent NEWER_RECORD = createContent("\"newer\"");
+
+  /** What an encoding that has damaged a row's cell does to its base. */
+  private static final UnaryOperator<String> LEGACY_SAVE = CharMatcher.ascii()::retainFrom;
 
   @ParameterizedTest
   @CsvSource(
@@ -87,7 +92,7 @@ final class EditedCellsTest {
   void reformattedCellIsRejected(String exported, String cell) {
     for (RecordContent stored :
         Arrays.asList(createContent(exported), NEWER_RECORD, RecordContent.EMPTY)) {
-      assertThatThrownBy(() -> interpretCell(exported, cell, stored))
+      assertThatThrownBy(() -> interpretCell(exported, cell, stored, LEGACY_SAVE))
           .hasMessageContaining("--skip field");
     }
   }
@@ -153,30 +158,25 @@ final class EditedCellsTest {
   @CsvSource({"发热 咳嗽,咳嗽", "a – b,a - b", "fever ✓,fever", "José,Jose", "Łódź,unknown?"})
   void removalOfCharactersThatAnUneditedCellHasIsKept(String exported, String cell) {
     String note = "was: " + exported;
-    assertThat(interpretCellWithNote(exported, cell, note, note)).isEqualTo(Value.of(cell));
+    assertThat(interpretCellWithNote(exported, cell, note, note, LEGACY_SAVE))
+        .isEqualTo(Value.of(cell));
   }
 
   @ParameterizedTest
   @CsvSource({"Łódź,?ód?,ó,ó", "Łódź,Lódz,Ł,Ł", "José,Jose,note,note é"})
   void otherOrEditedCharactersDoNotExcuseALoss(
       String exported, String cell, String exportedNote, String note) {
-    assertThatThrownBy(() -> interpretCellWithNote(exported, cell, exportedNote, note))
+    assertThatThrownBy(() -> interpretCellWithNote(exported, cell, exportedNote, note, LEGACY_SAVE))
         .hasMessageContaining("--skip field");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a row's own cells can show that the file has lost no character",
-      withExceptions = AssertionError.class)
   void removalOfTheOnlyAccentOfARowIsKept() {
     assertThatCode(() -> interpretCellWithNote("José", "Jose", "a", "a"))
         .doesNotThrowAnyException();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each non-ASCII name and value adds a digest for each lossy encoding",
-      withExceptions = AssertionError.class)
   void baseOfManyChineseFieldsFitsInTheCellOfASpreadsheet() {
     Map<String, Value> fields =
         IntStream.range(0, 1000)
@@ -184,6 +184,19 @@ final class EditedCellsTest {
             .collect(Collectors.toMap(index -> "症状发热" + index, _ -> Value.of("发热 咳嗽")));
     var content = new RecordContent(RecordJson.listLeaves(fields), false);
     assertThat(createBase("k", content).format().length()).isLessThanOrEqualTo(32_767);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"José", "Łódź", "Иван", "发热", "a – b", "≥5", "Nguyễn", "é 😷", "a\u00A0b"})
+  void encodingChangesTheBaseExactlyIfItChangesTheText(String text) {
+    String base = createBase("k", createContent("\"" + text + "\"")).format();
+
+    assertThat(LegacyEncodings.CHARSETS)
+        .allSatisfy(
+            charset ->
+                assertThat(charset.newEncoder().canEncode(base))
+                    .isEqualTo(charset.newEncoder().canEncode(text)));
   }
 
   @Test
@@ -243,7 +256,15 @@ final class EditedCellsTest {
   }
 
   private static Value interpretCell(String exported, String cell, RecordContent stored) {
-    KeyedContent row = parseRow("k", exported, "k", cell).record();
+    return interpretCell(exported, cell, stored, UnaryOperator.identity());
+  }
+
+  private static Value interpretCell(
+      String exported, String cell, RecordContent stored, UnaryOperator<String> saveBase) {
+    String base = createBase("k", createContent(exported)).format();
+    KeyedContent row =
+        parseFile(formatFile("k", exported, "k", cell).replace(base, saveBase.apply(base)))
+            .record();
     CellDigests.Matcher export =
         row.base().digests().findMatcher(new Origin("cluster", "copy"), "k");
     return EditedCells.interpretRow(row, export, stored)
@@ -274,6 +295,15 @@ final class EditedCellsTest {
 
   private static Value interpretCellWithNote(
       String exported, String cell, String exportedNote, String note) {
+    return interpretCellWithNote(exported, cell, exportedNote, note, UnaryOperator.identity());
+  }
+
+  private static Value interpretCellWithNote(
+      String exported,
+      String cell,
+      String exportedNote,
+      String note,
+      UnaryOperator<String> saveBase) {
     var content =
         new RecordContent(
             RecordJson.listLeaves(
@@ -285,9 +315,11 @@ final class EditedCellsTest {
     KeyedContent row =
         parseFile(
                 new CsvLayout(census.chooseTypes()).formatHeader()
-                    + CsvText.formatRow(List.of("k", cell, note, base.format(), ""), 3))
+                    + CsvText.formatRow(
+                        List.of("k", cell, note, saveBase.apply(base.format()), ""), 3))
             .record();
-    CellDigests.Matcher export = base.digests().findMatcher(new Origin("cluster", "cases"), "k");
+    CellDigests.Matcher export =
+        row.base().digests().findMatcher(new Origin("cluster", "cases"), "k");
     return EditedCells.interpretRow(row, export, content)
         .content()
         .fields()
