@@ -5,6 +5,7 @@ import time
 import pytest
 
 from curie import Client, CurieError, Update
+from curie.versions import VersionHistory
 
 INCREMENT = Update(increment={"count": 1})
 WRITTEN = {"version": "BBBB"}
@@ -205,3 +206,40 @@ def test_invalid_token_is_not_shown(start_mock_site):
     site = start_mock_site(respond_in_order(RECORD))
     with pytest.raises(ValueError, match="^token must consist of printable ASCII"):
         Client(site.url, token="secret\nsecret").list_tables()
+
+
+def test_failed_revert_has_the_results_of_its_earlier_pages(start_mock_site):
+    result = {"key": "k", "changes": [], "deleted": True, "kept": []}
+    site = start_mock_site(
+        respond_in_order({"results": [result], "cursor": "c"}, "not_found")
+    )
+    with pytest.raises(CurieError, match="^outcome_unknown.*not_found") as failure:
+        connect(site).revert_job("job")
+    assert [each.key for each in failure.value.results] == ["k"]
+
+
+def test_feed_from_now_starts_at_its_call(start_mock_site):
+    site = start_mock_site(lambda request: {"changes": [], "cursor": position})
+    position = "before"
+    pages = connect(site).read_changes("now", follow=True)
+    position = "after"
+    assert next(pages).cursor == "before"
+
+
+def test_bulk_reports_the_cause_of_a_keys_first_failure(start_mock_site):
+    results = [
+        {"error": {"code": "site_behind", "message": message}}
+        for message in ("cause", "not attempted")
+    ]
+    site = start_mock_site(respond_in_order({"results": results}))
+    with pytest.raises(CurieError, match="cause"):
+        connect(site).write_bulk([("k", INCREMENT)] * 2)
+
+
+def test_move_keeps_the_missing_versions_of_a_third_site():
+    versions = VersionHistory(3)
+    versions.record_versions(1, ["BBBB"], is_write=True)
+    versions.record_versions(2, ["CCCC"], is_write=True)
+    versions.missing_versions_by_site[0] = ["BBBB", "CCCC"]
+    versions.forget_missing_versions(1)
+    assert versions.missing_versions_by_site == {0: ["CCCC"]}

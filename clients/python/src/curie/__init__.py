@@ -5,7 +5,7 @@ from .errors import CurieError
 from .failover import FailoverEvent
 from .feed import Change, ChangePage
 from .frames import to_data_frame
-from .history import History, HistoryEntry, RevertResult
+from .history import History, HistoryEntry, PartialRevertError, RevertResult
 from .index import Counts, Group, Index
 from .record import Candidate, Record
 from .snapshot import Snapshot
@@ -25,6 +25,7 @@ __all__ = [
     "History",
     "HistoryEntry",
     "Index",
+    "PartialRevertError",
     "Record",
     "RevertResult",
     "Snapshot",

@@ -46,6 +46,12 @@ class RevertResult:
     error: CurieError | None
 
 
+class PartialRevertError(CurieError):
+    """A revert that has failed after its first page. `results` are those so far."""
+
+    results: list[RevertResult]
+
+
 def decode_entry(content: Json) -> HistoryEntry:
     return HistoryEntry(
         content["id"],

@@ -3,6 +3,7 @@
 import copy
 import urllib.parse
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 from typing import Any
 
 from .dispatcher import RECORD_TIMEOUT_SECONDS, Call, Dispatcher
@@ -12,6 +13,7 @@ from .feed import Change, ChangePage
 from .history import (
     History,
     HistoryEntry,
+    PartialRevertError,
     RevertResult,
     decode_entry,
     decode_revert_result,
@@ -209,11 +211,11 @@ class Table:
 
         Without a `cursor` it starts with every record, and with "now" without any.
         """
-        wait_seconds = FOLLOW_WAIT_SECONDS if follow else 0
-        while True:
+
+        def fetch_page(position: str | None, wait_seconds: int) -> ChangePage:
             query = format_query(
                 fields,
-                cursor=cursor,
+                cursor=position,
                 limit=page_size,
                 wait_s=wait_seconds,
                 omit_context=omit_context,
@@ -228,10 +230,22 @@ class Table:
                 Change(each["key"], self._decode_record(each["record"]))
                 for each in page["changes"]
             ]
-            cursor = page["cursor"]
-            yield ChangePage(changes, page["cursor"])
-            if not (follow or page["changes"]):
-                return
+            return ChangePage(changes, page["cursor"])
+
+        def read_pages(position: str | None) -> Iterator[ChangePage]:
+            while True:
+                page = fetch_page(position, FOLLOW_WAIT_SECONDS if follow else 0)
+                position, is_last = page.cursor, not (follow or page.changes)
+                yield page
+                if is_last:
+                    return
+
+        if cursor != "now":
+            return read_pages(cursor)
+        # A generator would fix that position only at its first use.
+        first_page = fetch_page(cursor, 0)
+        has_more = follow or first_page.changes
+        return chain([first_page], read_pages(first_page.cursor) if has_more else [])
 
     def read_history(self, key: str, *, limit: int | None = None) -> History:
         """Returns the newest `limit` writes to the record, or all of them."""
@@ -269,11 +283,13 @@ class Table:
             try:
                 page = self._dispatcher.execute(call)
             except CurieError as error:
-                if cursor is None or dry_run or error.may_have_applied:
+                if cursor is None or dry_run:
                     raise
-                raise CurieError(
+                failure = PartialRevertError(
                     "outcome_unknown", f"a part of the job is reverted; {error}"
-                ) from None
+                )
+                failure.results = results
+                raise failure from None
             site_index, site_name = call.site_index, call.site_name
             results.extend(decode_revert_result(each) for each in page["results"])
             if (cursor := page["cursor"]) is None:

@@ -56,7 +56,10 @@ class VersionHistory:
         own_versions = self.list_own_versions(site_index)
         for index, versions in self.missing_versions_by_site.copy().items():
             if reported_versions := own_versions.intersection(versions):
-                self.missing_versions_by_site.pop(index, None)
+                if others := sorted(set(versions) - reported_versions):
+                    self.missing_versions_by_site[index] = others
+                else:
+                    self.missing_versions_by_site.pop(index, None)
                 for version in reported_versions:
                     self.forget_version(version)
 

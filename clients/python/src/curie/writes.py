@@ -102,7 +102,8 @@ class BulkCall(Call):
             if error.code not in TRANSIENT_CODES:
                 self._results.setdefault(index, self._create_failure(index, error))
             elif index not in self._results:
-                errors_by_key[self._operations[index]["key"]] = error
+                # The key's later operations were not attempted, and name no cause.
+                errors_by_key.setdefault(self._operations[index]["key"], error)
         if errors_by_key:
             self._sent_indexes = [
                 index

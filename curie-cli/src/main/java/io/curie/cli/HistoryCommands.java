@@ -112,10 +112,16 @@ final class HistoryCommands {
     }
 
     /** A site's {@code not_found} means that writes of the job may remain, not that it has none. */
-    private static JsonNode revertPage(ApiClient client, ApiRequest request) throws IOException {
+    private JsonNode revertPage(ApiClient client, ApiRequest request) throws IOException {
       try {
         return client.send(request);
       } catch (ApiException e) {
+        if (changedCount > 0 && !isDryRun && !e.getCode().equals("not_found")) {
+          throw new ApiException(
+              504,
+              "outcome_unknown",
+              "a part of the job is reverted; repeat this (%s)".formatted(e.getMessage()));
+        }
         throw e.getCode().equals("not_found") ? new IOException(e.getMessage(), e) : e;
       }
     }

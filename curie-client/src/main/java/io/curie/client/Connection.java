@@ -33,9 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A pipelined connection to one shard of one node. Every call that it accepts gets exactly one
- * {@link Call#finishAttempt}. Calls are not written before the server has accepted the hello and,
- * if in doubt, named its site, so a failed connection attempt never leaves a write's outcome
- * unknown.
+ * {@link Call#finishAttempt}. Calls are not written before the server has accepted the hello and
+ * named its site, so a failed connection attempt never leaves a write's outcome unknown.
  */
 final class Connection {
   private static final int MAX_BATCH_BYTES = 64 << 10;
@@ -62,7 +61,6 @@ final class Connection {
   private final ClientOptions options;
   private final Node node;
   private final String token;
-  private final boolean checksSite;
   private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final Map<Long, Call> sentCalls = new HashMap<>();
   private final FrameSplitter splitter = new FrameSplitter();
@@ -88,7 +86,6 @@ final class Connection {
     var hello = new ByteWriter();
     token = options.tokenSupplier().get();
     new Hello(token, shardIndex, /* readsTableOptions= */ true).encode(hello);
-    checksSite = node.getSite().mayBeForeign(node);
     output = ByteBuffer.wrap(hello.toByteArray());
     loop.resolve(node.getAddress(), this::connect);
   }
@@ -281,7 +278,7 @@ final class Connection {
       }
     } else if (response instanceof Response.Failure failure) {
       handleRejection(failure);
-    } else if (checksSite && requestId == Frames.HELLO_REQUEST_ID) {
+    } else if (requestId == Frames.HELLO_REQUEST_ID) {
       var check = new ByteWriter();
       Frames.writeRequest(SITE_CHECK_REQUEST_ID, new Request.GetTopology(), check);
       output = ByteBuffer.wrap(check.toByteArray());

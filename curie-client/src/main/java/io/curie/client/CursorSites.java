@@ -1,5 +1,7 @@
 package io.curie.client;
 
+import io.curie.protocol.HistoryPage;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.RevertJob;
@@ -58,6 +60,9 @@ final class CursorSites {
     if (response instanceof Response.QueryPage page) {
       return page.cursor();
     }
+    if (response instanceof HistoryPage page) {
+      return page.cursor();
+    }
     if (response instanceof RevertPage page) {
       return page.cursor();
     }
@@ -73,6 +78,9 @@ final class CursorSites {
     }
     if (request instanceof Request.Scan scan) {
       return scan.cursor();
+    }
+    if (request instanceof ReadHistory read) {
+      return read.cursor();
     }
     if (request instanceof RevertJob revert) {
       return revert.cursor();

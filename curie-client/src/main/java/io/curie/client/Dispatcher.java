@@ -338,8 +338,11 @@ final class Dispatcher implements EventLoop.Handler {
         return siteIndex;
       }
       int cursorSiteIndex = cursorSites.findSite(request, selector.getCurrentIndex());
+      // A paged call can start over elsewhere, but no other site has a snapshot.
       boolean isOverdue =
-          outcome != null && System.nanoTime() - startNanos > options.failoverDelayNanos();
+          outcome != null
+              && !(request instanceof SnapshotRequest.Read)
+              && System.nanoTime() - startNanos > options.failoverDelayNanos();
       return isOverdue || selector.hasFailed(cursorSiteIndex)
           ? selector.getCurrentIndex()
           : cursorSiteIndex;

@@ -125,11 +125,6 @@ final class Site {
     return "no node of the site is reachable; " + seeds.get(0).getFailureReason();
   }
 
-  /** Returns whether {@code node} must pass {@link #checkTopology} before it gets a call. */
-  boolean mayBeForeign(Node node) {
-    return !members.contains(node) && (seeds.size() > 1 || name != null);
-  }
-
   /**
    * Throws if {@code topology} is from another site than the first one. That site does not know the
    * idempotency keys of this one, and would apply a retried write again.

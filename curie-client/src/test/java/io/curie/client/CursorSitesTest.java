@@ -2,6 +2,8 @@ package io.curie.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.HistoryPage;
+import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
@@ -12,6 +14,15 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class CursorSitesTest {
+  @Test
+  void historyContinuesInItsSite() {
+    var sites = new CursorSites();
+    byte[] cursor = {1};
+    sites.recordResponse(0, new HistoryPage(List.of(), cursor, List.of(), Map.of()));
+
+    assertThat(sites.findSite(new ReadHistory("cases", "a", 1, cursor), 1)).isZero();
+  }
+
   @Test
   void cursorsDisplaceNoSnapshot() {
     var sites = new CursorSites();

@@ -101,6 +101,7 @@ final class MockNode implements AutoCloseable {
             new MockSite.Exchange(
                 this,
                 hello.shardIndex(),
+                requestId,
                 Frames.readRequest(frame, Limits.MAX_TOKEN_COUNT),
                 response -> writeResponse(socket, requestId, response)));
       }

@@ -26,7 +26,12 @@ final class MockSite implements AutoCloseable {
   static final int PARTITION_COUNT = 12;
 
   /** A request other than {@link Request.GetTopology}, which the test may answer at any time. */
-  record Exchange(MockNode node, int shardIndex, Request request, Consumer<Response> responder) {
+  record Exchange(
+      MockNode node,
+      int shardIndex,
+      long requestId,
+      Request request,
+      Consumer<Response> responder) {
     void respond(Response response) {
       responder.accept(response);
     }
@@ -127,7 +132,10 @@ final class MockSite implements AutoCloseable {
               members,
               IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(),
               exchange.node() == isolatedNode ? SiteAvailability.NO_COORDINATOR : availability));
-      topologyRequestCount.incrementAndGet();
+      // Probes and the site checks of new connections have negative ids.
+      if (exchange.requestId() > 0) {
+        topologyRequestCount.incrementAndGet();
+      }
     } else {
       exchanges.add(exchange);
       handler.accept(exchange);

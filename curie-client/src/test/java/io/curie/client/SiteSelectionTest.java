@@ -8,10 +8,12 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SiteAvailability;
+import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +63,25 @@ final class SiteSelectionTest {
     assertThat(events)
         .containsExactly(new FailoverEvent(SITE_CHANGED, 2), new FailoverEvent(CHANGES_MISSING, 2));
     assertThat(thirdSite.getRequests().get(0)).isInstanceOf(Request.UpdateRecord.class);
+  }
+
+  @Test
+  void failingReadOfASnapshotStaysInADrainedSite() throws InterruptedException {
+    byte[] snapshot = {1};
+    firstSite.handler =
+        exchange -> exchange.respond(new Response.SnapshotInfo(snapshot, 300, Map.of()));
+    client.execute(new SnapshotRequest.Open(300));
+    firstSite.availability = SiteAvailability.DRAINED;
+    MockSite.waitUntil(() -> client.getCurrentSiteIndex() != 0);
+    long recoveryNanos = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+    firstSite.handler =
+        exchange ->
+            exchange.fail(
+                System.nanoTime() - recoveryNanos < 0 ? ErrorCode.NO_QUORUM : ErrorCode.NOT_FOUND);
+
+    assertThat(
+            client.execute(new SnapshotRequest.Read(snapshot, new Request.Get("cases", "a", null))))
+        .isEqualTo(new Response.Failure(ErrorCode.NOT_FOUND, "injected"));
   }
 
   @Test
