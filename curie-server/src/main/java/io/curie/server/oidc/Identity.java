@@ -81,14 +81,24 @@ public final class Identity {
 
   /** A name that no claim has literally is a dotted path, such as {@code realm_access.roles}. */
   private @Nullable Object findClaim(String name) {
-    if (claims.containsKey(name)) {
-      return claims.get(name);
+    return findMember(claims, name);
+  }
+
+  /** A segment may have dots too, as a client's id in {@code resource_access} often has. */
+  private static @Nullable Object findMember(Map<?, ?> members, String path) {
+    if (members.containsKey(path)) {
+      return members.get(path);
     }
-    Object value = claims;
-    for (String segment : name.split("\\.", -1)) {
-      value = value instanceof Map<?, ?> members ? members.get(segment) : null;
+    for (int index = path.indexOf('.'); index >= 0; index = path.indexOf('.', index + 1)) {
+      Object value =
+          members.get(path.substring(0, index)) instanceof Map<?, ?> nested
+              ? findMember(nested, path.substring(index + 1))
+              : null;
+      if (value != null) {
+        return value;
+      }
     }
-    return value;
+    return null;
   }
 
   private static boolean isEncodable(String text) {

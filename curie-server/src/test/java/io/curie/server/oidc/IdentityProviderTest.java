@@ -18,6 +18,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Value;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -265,5 +266,14 @@ final class IdentityProviderTest {
     String token = signToken(firstKey, createHeader(firstKey), "\"email_verified\": " + isVerified);
 
     assertThat(((Identity) verifyToken(token)).getUser()).isEqualTo(expectedUser);
+  }
+
+  @Test
+  void segmentOfAClaimsPathMayHaveDots() throws Exception {
+    String claims = "\"resource_access\": {\"curie.example.org\": {\"roles\": [\"nurses\"]}}";
+    var identity = (Identity) verifyToken(signToken(firstKey, createHeader(firstKey), claims));
+
+    assertThat(identity.listClaimValues("resource_access.curie.example.org.roles"))
+        .containsExactly(Value.of("nurses"));
   }
 }
