@@ -33,7 +33,6 @@ None of these has been reproduced with a control, and none has a test.
 
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
-- A cut-off restored site rejects the marked rows of `import --replace`, which sends `keep`.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
@@ -70,11 +69,8 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Access, clients and import
 
-- If a later page fails, Python's `revert_job` drops the earlier results. The three clients share no set of fault scenarios.
 - A user with 200 groups that do not merge delayed other users' gets to 26 ms on saturated cores, because each request builds their union again.
 - A count by a user with a reading group for one region and a counting group for another counts only the first. Hidden fields are checked against an index's latest definition, while a former one can answer.
-- After a rejoin, a resumed import with `--overwrite` should reject the earlier row of a repeated key, whose import would undo the later one. Python's `forget_missing_versions` also drops a third site's versions from its probe.
-- An emptied `_extra` cell removes all fields that it held. Two imports of one file share a checkpoint without a lock. A sum of 1,000 digits is refused if it has a sign.
 
 ## Unexplained failures
 

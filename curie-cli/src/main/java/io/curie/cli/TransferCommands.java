@@ -263,9 +263,15 @@ final class TransferCommands {
       }
       List<FieldPath> paths = fields == null ? null : FieldPath.parseAll(fields);
       var exporter = new Exporter(client, table, paths, fileFormat, progress);
-      exporter.setSnapshot(ExportSnapshot.fromOptions(client, snapshot.token, isConsistent));
-      long rowCount =
-          isPipe() ? exporter.exportToStream(this::printText) : exporter.exportToFile(file);
+      var source = ExportSnapshot.fromOptions(client, snapshot.token, isConsistent);
+      exporter.setSnapshot(source);
+      long rowCount;
+      // An export to a pipe cannot resume, so nothing needs its snapshot after a signal.
+      try (var _ =
+          isPipe() && isConsistent ? new InterruptOnShutdown(source::closeIfOwned) : null) {
+        rowCount =
+            isPipe() ? exporter.exportToStream(this::printText) : exporter.exportToFile(file);
+      }
       progress.eraseBar();
       printRemark(rowCount + " exported");
     }

@@ -111,4 +111,21 @@ final class DamagedExportTest extends TransferFixture {
         .hasSize(1001)
         .doesNotContainKey(FieldPath.of("z"));
   }
+
+  @Test
+  void emptiedExtraClearsNoField() throws IOException {
+    Update.Builder update = Update.builder().set("z", "kept");
+    IntStream.range(0, 1000).forEach(index -> update.set("f" + index, "x"));
+    createTable("emptied").update("k", update.build());
+    Path file = directory.resolve("emptied.csv");
+    execute("export emptied " + file).assertSuccess();
+    replaceInFile(file, "\"\\{.*}\"", "");
+
+    execute("import emptied " + file).assertFailure(2, "held the field z");
+    assertThat(readRecord("emptied", "k").fields()).hasSize(1001);
+
+    replaceInFile(file, "(?m),$", ",\"{\"\"fields\"\":{}}\"");
+    execute("import emptied " + file).assertSuccess();
+    assertThat(readRecord("emptied", "k").fields()).hasSize(1000);
+  }
 }

@@ -92,6 +92,21 @@ final class RecordHistoryTest {
   }
 
   @Test
+  void revertedEditOfAnExportedCounterIsImportedAgain() throws IOException {
+    execute("table create edited --history-days 1").assertSuccess();
+    execute("update edited a --increment visits=2").assertSuccess();
+    Path file = directory.resolve("edited.jsonl");
+    execute("export edited " + file).assertSuccess();
+    Files.writeString(file, Files.readString(file).replace("\"visits\":2", "\"visits\":7"));
+    execute("import edited " + file + " --job first").assertSuccess();
+    execute("revert edited --job first").assertSuccess();
+
+    execute("import edited " + file + " --job second").assertSuccess();
+
+    assertThat(execute("get edited a").parseJson().path("fields")).hasToString("{\"visits\":7}");
+  }
+
+  @Test
   void tableWithoutHistoryRefusesJobsAndReads() {
     execute("table create plain").assertSuccess();
     execute("update plain a --set x=1 --user ann").assertSuccess();

@@ -140,4 +140,17 @@ final class SnapshotCommandsTest extends TransferFixture {
         .hasSize(7100)
         .allMatch(line -> line.contains("\"new\""));
   }
+
+  @Test
+  void exportThatEndsBeforeItsFirstPageLeavesOneSnapshot() throws IOException {
+    writeCases("early", 1, "old");
+    Path file = directory.resolve("early.jsonl");
+    Path obstacle = Files.createDirectories(Path.of(file + ".partial", "obstacle"));
+    for (int count = 0; count < 9; count++) {
+      execute("export early --consistent " + file).assertFailure(1, ".partial");
+    }
+    Files.delete(obstacle);
+
+    execute("export early --consistent " + file).assertSuccess();
+  }
 }

@@ -1,6 +1,7 @@
 package io.curie.cli.transfer;
 
 import io.curie.cli.transfer.CsvHeader.Column;
+import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.FieldPaths;
@@ -133,7 +134,12 @@ final class CsvRowParser {
             && !getReservedCell(RowReader.ERROR_NAME, cells).contains(EditedCells.CONVERSION_ERROR),
         originalPaths,
         unconvertedFields,
-        header::explainAbsence);
+        path -> explainAbsence(path, extraCell));
+  }
+
+  private Absence explainAbsence(FieldPath path, String extraCell) {
+    Absence absence = header.explainAbsence(path);
+    return absence == Absence.UNMENTIONED && extraCell.isEmpty() ? Absence.EMPTY_EXTRA : absence;
   }
 
   private boolean isResaved(List<String> cells, String rawText, ExportBase base) {

@@ -16,7 +16,7 @@ public final class ExportSnapshot {
 
   private final CurieClient client;
   private final boolean isOwned;
-  private byte @Nullable [] token;
+  private volatile byte @Nullable [] token;
 
   private ExportSnapshot(CurieClient client, byte @Nullable [] token, boolean isOwned) {
     this.client = client;
@@ -66,9 +66,10 @@ public final class ExportSnapshot {
   }
 
   /** After a failure to close it, the lease ends the snapshot. */
-  void closeIfOwned() {
-    if (isOwned && token != null) {
-      var _ = client.execute(new SnapshotRequest.Close(token));
+  public void closeIfOwned() {
+    byte[] current = token;
+    if (isOwned && current != null) {
+      var _ = client.execute(new SnapshotRequest.Close(current));
     }
   }
 

@@ -14,14 +14,12 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.ScanSegment;
 import io.curie.server.PrivateFiles;
 import io.curie.storage.FileSync;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +41,7 @@ public final class Exporter {
    * @param job identifies the options
    * @param columnTypes for CSV, the type of each column by its name
    * @param lastRecords the state tags of some of the last records, by key
+   * @param firstCursor is valid only with the exporting token's restriction; null in release 0.3.0
    */
   record Checkpoint(
       String job,
@@ -51,7 +50,8 @@ public final class Exporter {
       long rowCount,
       long outputSize,
       Map<String, Long> lastRecords,
-      byte @Nullable [] snapshot) {}
+      byte @Nullable [] snapshot,
+      byte @Nullable [] firstCursor) {}
 
   private record Page<T>(
       T content, int rowCount, List<Position> positions, Map<String, Long> sample) {}
@@ -103,36 +103,16 @@ public final class Exporter {
     if (snapshot.getToken() == null) {
       Responses.checkTable(client, table);
     }
-    Path lockFile = Path.of(file + ".lock");
-    try (FileChannel channel =
-        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (!tryLock(channel) || !Files.exists(lockFile)) {
-        throw new IllegalArgumentException("another export is writing " + file);
-      }
-      try {
-        return writeFile(file);
-      } finally {
-        Files.deleteIfExists(lockFile);
-      }
-    }
-  }
-
-  private static boolean tryLock(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
+    try (var _ = new TransferLock(file, "another export is writing " + file)) {
+      return writeFile(file);
     }
   }
 
   private long writeFile(Path file) throws IOException {
     Path partialFile = Path.of(file + ".partial");
     var checkpointFile = new CheckpointFile<>(Path.of(file + ".checkpoint"), Checkpoint.class);
-    Checkpoint start = chooseStart(checkpointFile.read(), partialFile);
+    Checkpoint start = chooseStart(checkpointFile, partialFile);
     rowCount = start.rowCount();
-    if (start.outputSize() == 0) {
-      checkpointFile.delete();
-    }
     try (var output = new AppendFile(partialFile, start.outputSize())) {
       output.append(start.outputSize() == 0 ? formatHeader(start.columnTypes()) : "");
       scanText(
@@ -149,7 +129,8 @@ public final class Exporter {
                       rowCount,
                       output.getSize(),
                       page.sample(),
-                      snapshot.getToken()),
+                      snapshot.getToken(),
+                      start.firstCursor()),
                   output);
             }
           });
@@ -162,7 +143,9 @@ public final class Exporter {
     return rowCount;
   }
 
-  private Checkpoint chooseStart(@Nullable Checkpoint saved, Path partialFile) throws IOException {
+  private Checkpoint chooseStart(CheckpointFile<Checkpoint> checkpointFile, Path partialFile)
+      throws IOException {
+    Checkpoint saved = checkpointFile.read();
     String job =
         Responses.fetchOrigin(client, table).getId()
             + " "
@@ -174,7 +157,9 @@ public final class Exporter {
             + snapshot.describeChoice();
     if (saved != null && job.equals(saved.job())) {
       snapshot.resume(saved.snapshot());
-      if (AppendFile.canResume(partialFile, saved.outputSize())
+      if (saved.outputSize() > 0
+          && AppendFile.canResume(partialFile, saved.outputSize())
+          && !isRefused(new Position(ScanSegment.WHOLE_TABLE, saved.firstCursor()))
           && saved.positions().stream().noneMatch(this::isRefused)
           && hasMostRecords(saved.lastRecords())) {
         progress.printRemark("resuming after " + saved.rowCount() + " records");
@@ -182,11 +167,28 @@ public final class Exporter {
       }
     }
     snapshot.openIfOwned();
+    if (snapshot.getToken() == null) {
+      checkpointFile.delete();
+    } else {
+      // If this run is killed, the next one closes its snapshot.
+      checkpointFile.write(
+          new Checkpoint(
+              job, Map.of(), ParallelScan.START, 0, 0, Map.of(), snapshot.getToken(), null));
+    }
+    Response firstPage = snapshot.executeRead(new Request.Scan(table, 1, null, fields)).join();
+    byte[] firstCursor = Responses.cast(firstPage, Response.RecordPage.class).cursor();
     return new Checkpoint(
-        job, chooseColumnTypes(), ParallelScan.START, 0, 0, Map.of(), snapshot.getToken());
+        job,
+        chooseColumnTypes(),
+        ParallelScan.START,
+        0,
+        0,
+        Map.of(),
+        snapshot.getToken(),
+        firstCursor);
   }
 
-  /** A rotation of the secret invalidates cursors. */
+  /** A rotation of the secret invalidates cursors, and so does another restriction. */
   private boolean isRefused(Position position) {
     return snapshot
                 .executeRead(

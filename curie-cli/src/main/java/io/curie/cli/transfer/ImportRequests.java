@@ -177,9 +177,16 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
     if (policy.mode() == Mode.REPLACE) {
       return true;
     }
-    if ((row.absences().apply(path) == Absence.UNMENTIONED && !wasExtraField(row, path))
+    Absence absence = row.absences().apply(path);
+    if ((absence != Absence.EMPTY && !wasExtraField(row, path))
         || policy.emptyCells() == EmptyCells.KEEP) {
       return false;
+    }
+    // A user who empties that cell to resolve a conflict may not have seen its other fields.
+    if (absence == Absence.EMPTY_EXTRA && isEdit(row)) {
+      throw CurieException.invalidRequest(
+          "%s is empty, but held the field %s; copy it from the export, set --empty keep, or write {\"fields\":{}} there to remove its fields"
+              .formatted(CsvHeader.EXTRA_NAME, path));
     }
     if (isEdit(row) || policy.mode() != Mode.OVERWRITE) {
       return isEdit(row);

@@ -38,6 +38,8 @@ public record KeyedContent(
     EMPTY,
     /** The file does not mention the field. */
     UNMENTIONED,
+    /** The field has no column, and the cell that holds such fields is empty. */
+    EMPTY_EXTRA,
     /** The user excluded the field from the import. */
     SKIPPED
   }
