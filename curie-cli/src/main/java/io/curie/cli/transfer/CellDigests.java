@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
@@ -74,7 +73,12 @@ final class CellDigests {
         return EncodingLosses.Probe.ABSENT;
       }
       // The text starts with a separator.
-      String probe = Iterables.get(Splitter.on(PROBE_SEPARATOR).split(probes), index + 1, "");
+      String probe =
+          Splitter.on(PROBE_SEPARATOR)
+              .splitToStream(probes)
+              .skip(index + 1L)
+              .findFirst()
+              .orElse("");
       return !probe.isEmpty() && contains(digestProbe(hash, index, probe))
           ? EncodingLosses.Probe.INTACT
           : EncodingLosses.Probe.DAMAGED;

@@ -39,7 +39,7 @@ final class LegacyEncodings {
               IntStream.rangeClosed(0x80, Character.MAX_VALUE)
                   .filter(point -> !Character.isSurrogate((char) point))
                   .boxed()
-                  .sorted(Comparator.comparing(LegacyEncodings::rankCandidate))
+                  .sorted(Comparator.comparingInt(LegacyEncodings::rankCandidate))
                   .toList());
 
   private static final Map<Integer, String> PROBES_BY_MASK = new ConcurrentHashMap<>();

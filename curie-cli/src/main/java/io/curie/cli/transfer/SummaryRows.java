@@ -96,7 +96,7 @@ final class SummaryRows {
       double tolerance = Math.pow(10, -scale) / 2 + RELATIVE_TOLERANCE * Math.abs(number);
       double squaredError = sumOfSquares - value * value / numberCount;
       return DoubleStream.of(
-              numberCount,
+              (double) numberCount,
               value / numberCount,
               Math.sqrt(squaredError / numberCount),
               Math.sqrt(squaredError / (numberCount - 1)))
