@@ -9,10 +9,16 @@ import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
 import io.curie.support.Polling;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -181,6 +187,38 @@ final class GroupUnionTest {
 
     assertThat(execute("get samples south").output()).contains("edited", "open");
     assertThat(execute("get samples north").output()).contains("secret", "closed");
+  }
+
+  @Test
+  void bulkOfAUserWithManyGroupsEndsSoon() throws Exception {
+    createTable("loads");
+    List<String> groups = IntStream.range(0, 60).mapToObj(index -> "ward" + index).toList();
+    for (String group : groups) {
+      execute(
+              "token create %s --group %1$s --role write -w region=north -w ward=%1$s --hide hiv"
+                  .formatted(group))
+          .assertSuccess();
+    }
+    String token = provider.signClaims(provider.createClaims("u", groups.toArray(String[]::new)));
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    String body =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                "{\"key\":\"k%d\",\"set\":{\"region\":\"north\",\"ward\":\"ward7\"}}"::formatted)
+            .collect(Collectors.joining(",", "{\"operations\":[", "]}"));
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/tables/loads/bulk"))
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", "application/json")
+            .timeout(Duration.ofSeconds(60))
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(200);
+    }
+    execute("get loads k9999").assertSuccess();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.curie.server.api;
 import io.curie.crdt.Author;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.ReadOnlyOperations;
@@ -323,13 +324,14 @@ public final class Gateway {
   private Combination combineCredentials(Session session, @Nullable Request request) {
     long nowMillis = getSiteMillis();
     Credential credential = backend.findCredential(session.getTokenHash(), nowMillis);
-    IdentityProvider provider = credential == null ? backend.getIdentityProvider() : null;
-    Identity identity = provider == null ? null : session.findIdentity(provider, nowMillis);
+    Identity identity = credential == null ? findIdentity(session, nowMillis) : null;
     if (identity == null) {
       return new Combination(credential, false);
     }
     Request operation = request == null ? null : request.unwrap();
     String table = operation == null ? null : getAuthorizedTable(operation);
+    // Only the hidden fields decide which operations of a bulk a group permits.
+    Map<List<FieldPath>, Boolean> eligibilityByHiddenFields = new HashMap<>();
     // The status reports the role, so a request about no table takes the highest one.
     return GroupCredentials.combine(
         backend.listCredentials(identity.getGroups(), nowMillis),
@@ -339,13 +341,34 @@ public final class Gateway {
           case Request.Count count -> count.where();
           case null, default -> Where.ALL;
         },
-        group -> operation != null && table != null && isEligible(group, operation, table),
-        group -> operation == null || permitsFields(group, operation),
+        group ->
+            operation != null
+                && table != null
+                && Operation.of(operation).isAllowed(group, table)
+                && eligibilityByHiddenFields.computeIfAbsent(
+                    group.getRestriction().hiddenFields(),
+                    _ -> isEligible(group, operation, table)),
+        group ->
+            operation == null
+                || operation instanceof Request.Bulk
+                || permitsFields(group, operation),
         group ->
             operation instanceof Request.Count count
                 && permitsFields(group, count)
                 && CountPolicy.isExact(group, count),
         identity::listClaimValues);
+  }
+
+  private @Nullable Identity findIdentity(Session session, long nowMillis) {
+    IdentityProvider provider = backend.getIdentityProvider();
+    return provider == null ? null : session.findIdentity(provider, nowMillis);
+  }
+
+  /** Returns the valid credentials of a signed-in user's groups, or none for any other session. */
+  private List<Credential> listGroups(Session session) {
+    long nowMillis = getSiteMillis();
+    Identity identity = session.getUser() == null ? null : findIdentity(session, nowMillis);
+    return identity == null ? List.of() : backend.listCredentials(identity.getGroups(), nowMillis);
   }
 
   /**
@@ -425,6 +448,11 @@ public final class Gateway {
     /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
     private Failure tokenRefusal = UNAUTHENTICATED;
 
+    /** Each operation of a bulk may ask for a check, but equal groups give the same result. */
+    private List<Credential> checkedGroups = List.of();
+
+    private boolean isTokenRefused;
+
     Call(
         Session session,
         Credential credential,
@@ -486,12 +514,17 @@ public final class Gateway {
 
     /** Returns true, and sets {@link #tokenRefusal}, if the token no longer allows the request. */
     boolean recheckToken() {
-      Credential current = findCredential(session, request);
-      Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
-      if (refusal != null) {
-        tokenRefusal = refusal;
+      List<Credential> groups = listGroups(session);
+      if (groups.isEmpty() || !groups.equals(checkedGroups)) {
+        checkedGroups = groups;
+        Credential current = findCredential(session, request);
+        Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
+        isTokenRefused = refusal != null;
+        if (refusal != null) {
+          tokenRefusal = refusal;
+        }
       }
-      return refusal != null;
+      return isTokenRefused;
     }
 
     @Override

@@ -56,14 +56,7 @@ public final class AccessPolicy {
           findHiddenField(restriction, write.update().edits().stream().map(FieldEdit::path));
       case Request.DeleteRecord _, Request.ImportRecord _, Request.PreviewImports _ ->
           restriction.hidesFields() ? WHOLE_RECORD : null;
-      case Request.Bulk bulk ->
-          bulk.operations().stream()
-              .flatMap(
-                  operation ->
-                      Stream.ofNullable(
-                          findRefusal(selectMembers(restriction, operation), operation)))
-              .findFirst()
-              .orElse(null);
+      case Request.Bulk bulk -> findBulkRefusal(restriction, bulk);
       case Request.GetTable _,
           Request.ListTables _,
           Request.GetIndex _,
@@ -77,21 +70,37 @@ public final class AccessPolicy {
     };
   }
 
+  /** Refuses a bulk with an operation that no member of {@code restriction} may make. */
+  private static @Nullable Failure findBulkRefusal(Restriction restriction, Request.Bulk bulk) {
+    List<Restriction> hidings =
+        restriction.listMembers().stream()
+            .map(member -> new Restriction(List.of(), member.hiddenFields()))
+            .distinct()
+            .toList();
+    for (Request.RecordWrite operation : bulk.operations()) {
+      if (hidings.stream().noneMatch(each -> findRefusal(each, operation) == null)) {
+        return findRefusal(hidings.getFirst(), operation);
+      }
+    }
+    return null;
+  }
+
   /**
-   * Returns the members of {@code restriction} that may make {@code write}, or the first if none
-   * may. The operations of one bulk can need different groups of a user.
+   * Returns the members of {@code restriction} that may make {@code write}, which {@link
+   * #findRefusal} has accepted. The operations of one bulk can need different groups of a user.
    */
   public static Restriction selectMembers(Restriction restriction, Request.RecordWrite write) {
-    if (restriction.alternatives().isEmpty()) {
+    if (restriction.alternatives().isEmpty() || !restriction.hidesFields()) {
       return restriction;
     }
     List<Restriction> permitting =
         restriction.listMembers().stream()
             .filter(member -> findRefusal(member, write) == null)
             .toList();
-    return permitting.isEmpty()
-        ? restriction.listMembers().getFirst()
-        : Restriction.createUnion(permitting);
+    return new Restriction(
+        permitting.getFirst().limits(),
+        permitting.getFirst().hiddenFields(),
+        permitting.subList(1, permitting.size()));
   }
 
   /**
