@@ -70,7 +70,7 @@ None of these has been reproduced with a control, and none has a test.
 ### Access, clients and import
 
 - A user with 200 groups that do not merge delayed other users' gets to 26 ms on saturated cores, because each request builds their union again.
-- A count by a user with a reading group for one region and a counting group for another counts only the first. Hidden fields are checked against an index's latest definition, while a former one can answer.
+- A user with two groups can get `index_building` during an index's replacement, because the former definition is tested against both groups whatever the `where`. A rejoin ends its own token and suspends the new one if the salvaged site had revoked the first instead of rotating it. Hidden fields are checked against an index's latest definition, while a former one can answer.
 
 ## Unexplained failures
 
@@ -78,7 +78,6 @@ Each counts as a bug until its cause is known.
 
 - One of six [heals of the main job](time-table.md#what-the-fixes-cost) with 0.3.1 had 5,750 failed requests, at 41,000 operations/s on saturated cores.
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
-- In a passing run of `RequestBurstTest` on saturated cores, two nodes handed the coordinator's role back and forth every 20 ms, for about 100 terms. Each may have held the other's weight for the higher one.
 - One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart (no log of it remains), `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.
 - On saturated cores, 700 writers of 40 KB [still get](bugs/write-burst-is-shed.md) 74 to 1,264 `outcome_unknown` in 40 s, and up to 101 `no_quorum`. Nodes pause for full collections and lose leaderships meanwhile.
