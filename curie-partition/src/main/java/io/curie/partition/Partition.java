@@ -7,7 +7,6 @@ import io.curie.partition.leader.BatchLeader;
 import io.curie.partition.leader.LockWaiters;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
-import io.curie.partition.state.EmptyRanges;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.RecordSource;
@@ -139,8 +138,6 @@ public interface Partition extends RecordSource {
   long getFeedBranchId(long position);
 
   FeedEpochs getFeedEpochs();
-
-  EmptyRanges getEmptyRanges();
 
   /** Returns whether the deltas up to {@code tip} are applied, and not others with their dots. */
   boolean containsTip(BranchTip tip);

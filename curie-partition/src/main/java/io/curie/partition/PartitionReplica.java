@@ -24,7 +24,6 @@ import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.Command;
-import io.curie.partition.state.EmptyRanges;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.PartitionSnapshot;
@@ -556,11 +555,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public FeedEpochs getFeedEpochs() {
     return state.getFeed().getMarks();
-  }
-
-  @Override
-  public EmptyRanges getEmptyRanges() {
-    return state.getFeed().getEmptyRanges();
   }
 
   BackupChanges listBackupChanges(BackupChanges.Position start, long endPosition) {

@@ -11,7 +11,11 @@ import java.util.List;
  * @param postings the changes to each of those indexes
  */
 record DerivedChange(
-    Move conflict, Move orphanFloor, List<IndexLayout> layouts, List<PostingChanges> postings) {
+    RecordCounts.Change count,
+    Move conflict,
+    Move orphanFloor,
+    List<IndexLayout> layouts,
+    List<PostingChanges> postings) {
   /** The change of the record's entry in a {@link RecordList}. */
   @SuppressWarnings("EnumOrdinal") // Visibility documents that its ordinals are stored.
   record Move(Visibility from, Visibility to) {

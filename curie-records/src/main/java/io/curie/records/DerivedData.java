@@ -6,8 +6,9 @@ import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The indexes and lists that a shard derives from its records. */
-record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFloors) {
+/** The indexes, lists and counts that a shard derives from its records. */
+record DerivedData(
+    IndexStore indexes, RecordList conflicts, RecordList orphanFloors, RecordCounts counts) {
   static final int CONFLICT_LIST_ID = 0;
   private static final int ORPHAN_FLOOR_LIST_ID = 1;
 
@@ -22,13 +23,15 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
             store,
             ORPHAN_FLOOR_LIST_ID,
             CrdtRecord::hasPruningCandidates,
-            ORPHAN_FLOOR_CACHE_BYTES));
+            ORPHAN_FLOOR_CACHE_BYTES),
+        new RecordCounts(store));
   }
 
   /** Returns false only if a change of a record that has one version needs no update. */
   boolean mayChange(CrdtRecord before, CrdtRecord after) {
     return indexes.mayChangeTerms(before, after)
         || after.isErased()
+        || before.isPresent() != after.isPresent()
         || before.hasConflicts() != after.hasConflicts()
         || before.hasPruningCandidates() != after.hasPruningCandidates();
   }
@@ -104,6 +107,7 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
       postings.add(PostingChanges.compute(layout, storeKey, before, after));
     }
     return new DerivedChange(
+        RecordCounts.Change.compute(before, after),
         conflicts.computeMove(before, after),
         orphanFloors.computeMove(before, after),
         layouts,
@@ -113,6 +117,7 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
   void applyChange(byte[] storeKey, DerivedChange change) {
     conflicts.moveEntry(storeKey, change.conflict().from(), change.conflict().to());
     orphanFloors.moveEntry(storeKey, change.orphanFloor().from(), change.orphanFloor().to());
+    counts.applyChange(storeKey, change.count());
     indexes.applyChange(change);
   }
 

@@ -36,6 +36,13 @@ public record JoinPlans(
   private static final int IS_ERASED = 2;
   private static final int NEEDS_REWRITE = 4;
 
+  /**
+   * The flags from this bit on are 2 plus the change of the prepared count, or 0 before version 5.
+   */
+  private static final int COUNT_SHIFT = 3;
+
+  private static final int COUNT_BIAS = 2;
+
   /** Returns whether the join at {@code index} needs no read of its record. */
   public boolean hasPlan(int index) {
     return hasCurrentTerms() && index < encodedPlans.size() && encodedPlans.get(index).length > 0;
@@ -79,7 +86,9 @@ public record JoinPlans(
       return NO_PLAN; // Each replica computes the changes of OverflowValues itself.
     }
     var writer = new ByteWriter(256);
-    writer.writeByte((plan.isErased() ? IS_ERASED : 0) | (plan.needsRewrite() ? NEEDS_REWRITE : 0));
+    int countFlags = change == null ? 0 : (COUNT_BIAS + change.count().prepared()) << COUNT_SHIFT;
+    writer.writeByte(
+        (plan.isErased() ? IS_ERASED : 0) | (plan.needsRewrite() ? NEEDS_REWRITE : 0) | countFlags);
     if (change != null) {
       change.conflict().encode(writer);
       change.orphanFloor().encode(writer);
@@ -107,13 +116,18 @@ public record JoinPlans(
     var reader = new ByteReader(encodedPlans.get(index));
     int flags = reader.readByte();
     boolean hasChange = reader.hasRemaining();
-    DerivedChange change = hasChange ? decodeChange(reader, target) : null;
+    DerivedChange change = hasChange ? decodeChange(reader, flags, target) : null;
     return hasChange && change == null
         ? null
         : new JoinPlan((flags & IS_ERASED) != 0, (flags & NEEDS_REWRITE) != 0, change, null);
   }
 
-  private @Nullable DerivedChange decodeChange(ByteReader reader, JoinPlan.Target target) {
+  private @Nullable DerivedChange decodeChange(
+      ByteReader reader, int flags, JoinPlan.Target target) {
+    if (flags >> COUNT_SHIFT == 0) {
+      return null;
+    }
+    var countChange = new RecordCounts.Change(0, (flags >> COUNT_SHIFT) - COUNT_BIAS);
     var conflict = DerivedChange.Move.decode(reader);
     var orphanFloor = DerivedChange.Move.decode(reader);
     List<IndexLayout> layouts = new ArrayList<>();
@@ -129,7 +143,7 @@ public record JoinPlans(
       }
     }
     return layouts.size() == target.layouts().size()
-        ? new DerivedChange(conflict, orphanFloor, layouts, postings)
+        ? new DerivedChange(countChange, conflict, orphanFloor, layouts, postings)
         : null;
   }
 }

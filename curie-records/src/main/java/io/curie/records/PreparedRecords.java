@@ -246,6 +246,7 @@ public final class PreparedRecords {
     Revision revision = revisions.get(partition);
     if (revision.phase() == Phase.PREPARING) {
       revisions.put(partition, revision.withPhase(phase));
+      derived.counts().endRevision(partition, phase == Phase.PUBLISHED);
       sweep.start();
     }
   }

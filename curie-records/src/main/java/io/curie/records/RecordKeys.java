@@ -26,6 +26,17 @@ final class RecordKeys {
   }
 
   /**
+   * Returns the prefix that {@code storeKey} shares with its table's other keys in its partition.
+   */
+  static byte[] getTablePrefix(byte[] storeKey) {
+    int separatorIndex = Short.BYTES;
+    while (storeKey[separatorIndex] != 0) {
+      separatorIndex++;
+    }
+    return Arrays.copyOf(storeKey, separatorIndex + 1);
+  }
+
+  /**
    * Returns the range of the store keys of {@code partition} that are in {@code table} and follow
    * {@code after}, each prefixed with {@code namespace}. Null does not restrict.
    */

@@ -99,6 +99,10 @@ public final class RecordStore {
     return derived.indexes();
   }
 
+  public RecordCounts getCounts() {
+    return derived.counts();
+  }
+
   public PreparedRecords getPrepared() {
     return prepared;
   }
@@ -443,6 +447,7 @@ public final class RecordStore {
     if (budget.isExhausted() || !getIndexes().resolveTags(partition, CLEAR_STEP_LEAF_COUNT)) {
       return false;
     }
+    derived.counts().removePartition(partition);
     revisions.remove(partition);
     return true;
   }

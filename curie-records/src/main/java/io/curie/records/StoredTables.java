@@ -1,10 +1,11 @@
 package io.curie.records;
 
-import io.curie.crdt.RecordKey;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -18,18 +19,24 @@ public final class StoredTables {
    */
   public static Set<String> listTables(StoreReader reader, byte[] prefix) {
     Set<String> tables = new TreeSet<>();
+    listTablePrefixes(reader, prefix)
+        .forEach(key -> tables.add(RecordKeys.decode(key, 0).getTable()));
+    return tables;
+  }
+
+  /** Like {@link #listTables}, but returns each {@link RecordKeys#getTablePrefix}. */
+  static List<byte[]> listTablePrefixes(StoreReader reader, byte[] prefix) {
+    List<byte[]> prefixes = new ArrayList<>();
     byte[] end = StoreKeys.getPrefixEnd(prefix);
     for (byte[] start = prefix; start != null; ) {
       try (StoreCursor cursor = reader.openCursor(StoreTable.RECORDS, start, end, false)) {
         if (!cursor.next()) {
           break;
         }
-        String table = RecordKeys.decode(cursor.getKey(), 0).getTable();
-        tables.add(table);
-        int partition = StoreKeys.readPartition(cursor.getKey(), 0);
-        start = StoreKeys.getPrefixEnd(RecordKeys.encode(partition, RecordKey.of(table, "")));
+        prefixes.add(RecordKeys.getTablePrefix(cursor.getKey()));
+        start = StoreKeys.getPrefixEnd(prefixes.getLast());
       }
     }
-    return tables;
+    return prefixes;
   }
 }

@@ -81,6 +81,7 @@ final class IndexModelTest {
       if (step % (1 + seed % 16 * 3) == 0) {
         pacer.runNextTask();
       }
+      verifyCounts(step);
       int choice = random.nextInt(2000);
       if (choice < 1750 && seed >= 16) {
         changeVersionsRandomly();
@@ -122,6 +123,31 @@ final class IndexModelTest {
     }
     verifyConflictLists();
     assertThat(verifiedHitCount).isPositive();
+  }
+
+  /** Some steps also start the counts again, as an upgrade does, or continue them. */
+  private void verifyCounts(int step) {
+    RecordCounts counts = records.getCounts();
+    if (step % 3000 == 1500) {
+      counts.resetCounts();
+    }
+    for (int partition = 0; step % 50 == 0 && partition < PARTITION_COUNT; partition++) {
+      for (String table : TABLES) {
+        var _ = counts.continueCount(store, partition, table, /* maxRowCount= */ 10);
+        RecordCounts.Saved count = counts.getCount(RecordCounts.getPrefix(partition, table));
+        int expected = 0;
+        for (Map.Entry<RecordKey, CrdtRecord> entry : model.entrySet()) {
+          RecordKey key = entry.getKey();
+          if (entry.getValue().isPresent()
+              && writer.getPartition(key) == partition
+              && key.getTable().equals(table)
+              && StoreKeys.isBelow(RecordKeys.encode(partition, key), count.position())) {
+            expected++;
+          }
+        }
+        assertThat(count.current()).as("step=%d", step).isEqualTo(expected);
+      }
+    }
   }
 
   /** Without a sweep, the tags stay until the next revision. */

@@ -85,6 +85,7 @@ record ReplicaServer(
       case ReplicaRequest.ReadSequences read -> history.readSequences(read, call);
       case ReplicaRequest.PlanReverts plan -> history.planReverts(plan, call);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, call);
+      case ReplicaRequest.ReadTable read -> catalog.readTable(read, call);
       case ReplicaRequest.ListStoredTables list -> catalog.listStoredTables(list, call);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, call);
       case ReplicaRequest.ReadCatalogCopy read -> call.accept(catalog.readCopy(read));

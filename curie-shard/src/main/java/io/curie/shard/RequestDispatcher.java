@@ -167,14 +167,13 @@ final class RequestDispatcher {
       checkDeadline(origin);
       switch (request) {
         case Request.PutTable put ->
-            drops.withResolvedDrops(
-                put.table()::equals,
+            drops.withResolvedTable(
+                put.table(),
                 callback,
                 catalog -> catalogService.putTable(catalog, put, drops, callback));
         case Request.TableRequest tableRequest -> resolveTable(tableRequest, origin, callback);
         case Request.ListTables _ ->
-            drops.withResolvedDrops(
-                _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
+            drops.withResolvedTables(callback, catalog -> callback.accept(describeTables(catalog)));
         case Request.Admin admin -> executeAdmin(admin, callback);
         case AttributedWrite write -> startOperation(write.request(), origin, callback);
         case Request.Keyed keyed -> dispatchKeyed(keyed, origin, callback);
@@ -324,7 +323,7 @@ final class RequestDispatcher {
           if (canUseCached(cached, request)) {
             action.accept(cached);
           } else {
-            drops.withResolvedDrops(request.table()::equals, callback, action);
+            drops.withResolvedTable(request.table(), callback, action);
           }
         });
   }

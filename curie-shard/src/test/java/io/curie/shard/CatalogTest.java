@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CatalogTest {
   private static final Request COUNT_ALL = new Request.Count(TABLE, "index", Where.ALL, null);
@@ -134,13 +133,31 @@ final class CatalogTest {
   }
 
   @Test
-  @ExpectedToFail("the marker of a dropped table is never removed")
   void droppedTableIsForgotten() {
     createAndDropTable("import");
 
     IntStream.range(0, 7).forEach(_ -> site.runFor(Duration.ofMinutes(1)));
 
     assertThat(site.getRouter(0).getCatalog().getDroppedTables()).isEmpty();
+  }
+
+  @Test
+  void catalogDoesNotGrowWithDroppedTables() {
+    createAndDropTable("import");
+    long digest = site.getRouter(0).getCatalog().getDigest();
+
+    for (String table : List.of("import-1", "import1", "impor")) {
+      site.execute(new Request.PutTable(table, false, Map.of(), 7), Response.Done.class);
+      site.execute(
+          new Request.PutIndex(table, "index", FieldPath.parseAll(List.of("a"))),
+          Response.Done.class);
+      site.execute(createAdmin("table.drop", Map.of("table", table)), Response.Admin.class);
+    }
+
+    assertThat(site.getRouter(0).getCatalog().getDigest()).isEqualTo(digest);
+    site.execute(new Request.EraseRecord("import1", "key", null), Response.Written.class);
+    assertThat(site.executeFailing(new Request.EraseRecord("import2", "key", null)))
+        .isEqualTo(ErrorCode.UNKNOWN_TABLE);
   }
 
   @Test

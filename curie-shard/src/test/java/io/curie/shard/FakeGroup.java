@@ -10,7 +10,6 @@ import io.curie.partition.history.HistoryView;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
-import io.curie.partition.state.EmptyRanges;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
 import io.curie.partition.state.WriteCommand;
@@ -90,8 +89,6 @@ final class FakeGroup {
   /** The view of the group from {@code node}. */
   final class Replica implements Partition {
     private final int node;
-    private final EmptyRanges emptyRanges = new EmptyRanges();
-    private int checkedChangeCount;
 
     Replica(int node) {
       this.node = node;
@@ -256,13 +253,6 @@ final class FakeGroup {
           return false;
         }
       };
-    }
-
-    @Override
-    public EmptyRanges getEmptyRanges() {
-      changes.subList(checkedChangeCount, changes.size()).forEach(emptyRanges::recordChange);
-      checkedChangeCount = changes.size();
-      return emptyRanges;
     }
 
     @Override

@@ -57,6 +57,8 @@ final class TombstoneScanTest {
   @Test
   void dropFindsARecordAfterAllTombstones() {
     createLastRecord();
+    assertThat(site.executeFailing(DROP)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    resetCounts();
 
     assertThat(site.executeFailing(DROP)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
   }
@@ -72,7 +74,20 @@ final class TombstoneScanTest {
   }
 
   @Test
+  void dropReadsNoTombstones() {
+    site.storeTaskCount = 0;
+
+    site.execute(DROP, Response.Admin.class);
+
+    assertThat(site.storeTaskCount).as("the checkpoints of the catalog").isLessThan(20);
+    resetCounts();
+    site.execute(new Request.ListTables(), Response.Tables.class);
+    assertThat(site.storeTaskCount).as("with the reads of the tombstones").isGreaterThan(100);
+  }
+
+  @Test
   void requestsForADroppedTableShareOneScanOfEachReplica() {
+    resetCounts();
     site.execute(DROP, Response.Admin.class);
     var get = new Request.Get(TABLE, "key", null);
     site.storeTaskCount = 0;
@@ -89,6 +104,7 @@ final class TombstoneScanTest {
 
   @Test
   void writeAmongTheCheckedTombstonesIsFound() {
+    resetCounts();
     String lastKey = createLastRecord();
     assertThat(site.executeFailing(DROP)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
     site.execute(new Request.DeleteRecord(TABLE, lastKey, null, null), Response.Written.class);
@@ -99,6 +115,7 @@ final class TombstoneScanTest {
 
   @Test
   void checkEndsOnceItsClientHasLeft() {
+    resetCounts();
     site.storeTaskDuration = Duration.ofSeconds(1);
     List<Response> responses = new ArrayList<>();
 
@@ -109,6 +126,13 @@ final class TombstoneScanTest {
 
     assertThat(responses).containsExactly(CallClient.CANCELLED);
     assertThat(site.storeTaskCount).isEqualTo(taskCount);
+  }
+
+  /** Leaves the tables uncounted, as an upgrade does. */
+  private void resetCounts() {
+    for (int node = 0; node < 7; node++) {
+      site.getRecords(node, 0).getCounts().resetCounts();
+    }
   }
 
   /** Returns the key of a new record that a scan reaches after all tombstones. */

@@ -40,7 +40,6 @@ public final class ChangeFeed {
   private final SequenceLog catchUpKeys;
   private final FeedMarks marks;
   private final FeedLineage lineage;
-  private final EmptyRanges emptyRanges = new EmptyRanges();
   private final long retainedBytes;
   private final long retentionMillis;
   private @Nullable Mark lastMark;
@@ -114,16 +113,9 @@ public final class ChangeFeed {
 
   void showChanges() {
     maxVisiblePosition = Long.MAX_VALUE;
-    emptyRanges.clear();
-  }
-
-  /** Each change of a record passes this feed, which therefore keeps the ranges current. */
-  public EmptyRanges getEmptyRanges() {
-    return emptyRanges;
   }
 
   void append(RecordKey key) {
-    emptyRanges.recordChange(key);
     log.append(log.getLastSequence() + 1, key.toBytes());
   }
 
@@ -143,7 +135,6 @@ public final class ChangeFeed {
   }
 
   void publish() {
-    emptyRanges.clear();
     long keyCount = getPreparedCount();
     if (keyCount > 0) {
       publishedSequence += keyCount;

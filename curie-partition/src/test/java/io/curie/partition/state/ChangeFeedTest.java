@@ -11,33 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares a feed with a list, while catch-ups are published or discarded and the feed reopens. */
 final class ChangeFeedTest {
-  @Test
-  void writesAndCatchUpsEndTheEmptyRangeOfTheirTable() {
-    Store store = new MemoryStorage().openStore(Runnable::run);
-    var feed = new ChangeFeed(store, 0, Tuning.DEFAULT, new FeedMarks(store, 0, null), null);
-    EmptyRanges ranges = feed.getEmptyRanges();
-    RecordKey key = RecordKey.of("t", "k");
-    var range = new EmptyRanges.Range(key, /* isWholeTable= */ true);
-
-    ranges.extendRange(null, range);
-    feed.append(RecordKey.of("other", "k"));
-    assertThat(ranges.findRange("t")).isEqualTo(range);
-    feed.append(key);
-    ranges.extendRange(key, range);
-    assertThat(ranges.findRange("t")).isNull();
-
-    feed.prepare(key);
-    ranges.extendRange(null, range);
-    feed.publish();
-    assertThat(ranges.findRange("t")).isNull();
-  }
-
   @ParameterizedTest(name = "retainedBytes={0}")
   @CsvSource({"200, true", "1000000, false"})
   void readsAreExactOrExpired(int retainedBytes, boolean expectsExpiry) {

@@ -3,12 +3,10 @@ package io.curie.shard.admin;
 import io.curie.protocol.Response;
 import io.curie.shard.rpc.ReplicaReply.RecordSearch;
 import io.curie.shard.rpc.ReplicaRequest;
-import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a table has no record, on all shards concurrently. For one use. */
 final class EmptinessCheck {
@@ -32,16 +30,16 @@ final class EmptinessCheck {
   }
 
   void startScan() {
-    searchPartitions(siteClient.getAllPartitions(), null);
+    searchPartitions(siteClient.getAllPartitions());
   }
 
-  private void searchPartitions(BitSet partitions, @Nullable PartitionKey after) {
+  private void searchPartitions(BitSet partitions) {
     pendingCount++;
     Scatter.consume(
         siteClient,
         partitions,
         RecordSearch.class,
-        subset -> new ReplicaRequest.FindRecord(subset, table, after),
+        subset -> new ReplicaRequest.FindRecord(subset, table),
         part -> {
           continueSearch(part.reply());
           return null;
@@ -58,7 +56,7 @@ final class EmptinessCheck {
     if (search.hasRecord()) {
       finish(() -> onSuccess.accept(false));
     } else if (!search.remainingPartitions().isEmpty()) {
-      searchPartitions(search.remainingPartitions(), search.after());
+      searchPartitions(search.remainingPartitions());
     }
   }
 

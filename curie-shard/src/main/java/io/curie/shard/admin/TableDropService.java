@@ -1,7 +1,9 @@
 package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
@@ -13,12 +15,10 @@ import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Drops tables. A drop deletes no record: it hides a table for as long as the table is empty. So a
@@ -37,8 +37,8 @@ public record TableDropService(
     var refusal =
         new Failure(
             ErrorCode.PRECONDITION_FAILED, "table " + table + " has records; delete them first");
-    withResolvedDrops(
-        table::equals,
+    withResolvedTable(
+        table,
         callback,
         catalog ->
             checkEmpty(
@@ -54,32 +54,79 @@ public record TableDropService(
   }
 
   /**
-   * Like {@link CatalogService#withCurrentCatalog}, but first undoes the drop of each of {@code
-   * tables} that has a record.
+   * Like {@link CatalogService#withCurrentCatalog}, but first undoes the drop of {@code table} if
+   * that has a record. If it stays dropped, {@code action} gets its definitions and no others.
    */
-  public void withResolvedDrops(
-      Predicate<String> tables, Consumer<Response> callback, Consumer<Catalog> action) {
-    catalogService.withCurrentCatalog(
+  public void withResolvedTable(
+      String table, Consumer<Response> callback, Consumer<Catalog> action) {
+    withTable(
+        table,
         callback,
         catalog -> {
-          List<String> dropped = catalog.getDroppedTables().stream().filter(tables).toList();
-          if (dropped.isEmpty()) {
-            action.accept(catalog);
+          if (catalog.getDroppedTables().contains(table)) {
+            resolveDrop(table, callback, () -> withTable(table, callback, action));
           } else {
-            Runnable finish = () -> catalogService.withCurrentCatalog(callback, action);
-            findCandidates(
-                dropped, callback, candidates -> resolveDrops(candidates, callback, finish));
+            action.accept(catalog);
           }
         });
   }
 
-  /** Omits the {@code tables} without a row, at a cost that does not depend on their number. */
+  /** Like {@link #withResolvedTable}, for all tables. The catalog omits the dropped ones. */
+  public void withResolvedTables(Consumer<Response> callback, Consumer<Catalog> action) {
+    catalogService.withCurrentCatalog(
+        callback,
+        catalog -> {
+          if (catalog.omitsDroppedTables()) {
+            Runnable finish = () -> catalogService.withCurrentCatalog(callback, action);
+            findCandidates(
+                catalog, callback, candidates -> resolveDrops(candidates, callback, finish));
+          } else {
+            action.accept(catalog);
+          }
+        });
+  }
+
+  private void withTable(String table, Consumer<Response> callback, Consumer<Catalog> action) {
+    catalogService.withCurrentCatalog(
+        callback,
+        catalog -> {
+          if (catalog.findTable(table) != null || !catalog.omitsDroppedTables()) {
+            action.accept(catalog);
+            return;
+          }
+          readTable(
+              table,
+              callback,
+              own -> {
+                if (own.findTable(table) != null) {
+                  withTable(table, callback, action); // It was created after the first read.
+                } else {
+                  action.accept(own.getDroppedTables().isEmpty() ? catalog : own);
+                }
+              });
+        });
+  }
+
+  /** {@code callback} receives the failure of the read, or the one that {@code action} throws. */
+  private void readTable(String table, Consumer<Response> callback, Consumer<Catalog> action) {
+    Scatter.start(
+        siteClient.forClient(callback),
+        Partitioner.SYSTEM_PARTITION,
+        ReplicaReply.Definitions.class,
+        new ReplicaRequest.ReadTable(table),
+        reply -> {
+          try {
+            action.accept(new Catalog(Objects.requireNonNull(reply.definitions())));
+          } catch (CurieException e) {
+            callback.accept(Failure.of(e));
+          }
+        },
+        callback);
+  }
+
+  /** Finds the users' tables that have rows, but are not in {@code catalog}. */
   private void findCandidates(
-      List<String> tables, Consumer<Response> onFailure, Consumer<List<String>> onSuccess) {
-    if (tables.size() == 1) {
-      onSuccess.accept(tables);
-      return;
-    }
+      Catalog catalog, Consumer<Response> onFailure, Consumer<List<String>> onSuccess) {
     var partitions = new BitSet();
     partitions.set(0, siteClient.environment().cluster().partitionCount());
     Scatter.start(
@@ -89,9 +136,13 @@ public record TableDropService(
         ReplicaReply.Tables.class,
         ReplicaRequest.ListStoredTables::new,
         parts -> {
-          Set<String> stored = new HashSet<>();
-          parts.forEach(part -> stored.addAll(part.reply().names()));
-          onSuccess.accept(tables.stream().filter(stored::contains).toList());
+          onSuccess.accept(
+              parts.stream()
+                  .flatMap(part -> part.reply().names().stream())
+                  .filter(table -> !table.startsWith("_") && catalog.findTable(table) == null)
+                  .distinct()
+                  .sorted()
+                  .toList());
         },
         onFailure);
   }
@@ -120,7 +171,21 @@ public record TableDropService(
               }
             });
     batch.forEach(
-        table -> resolveDrop(table, onResult, () -> onResult.accept(new Response.Done())));
+        table -> resolveCandidate(table, onResult, () -> onResult.accept(new Response.Done())));
+  }
+
+  /** Only a record that is found after the marker undoes the drop, so it is looked for again. */
+  private void resolveCandidate(String table, Consumer<Response> onFailure, Runnable onSuccess) {
+    checkEmpty(
+        table,
+        onFailure,
+        isEmpty -> {
+          if (isEmpty) {
+            onSuccess.run();
+          } else {
+            withResolvedTable(table, onFailure, _ -> onSuccess.run());
+          }
+        });
   }
 
   private void resolveDrop(String table, Consumer<Response> onFailure, Runnable onSuccess) {

@@ -81,8 +81,8 @@ record TableRecreation(
       Map<String, byte[]> contexts,
       boolean isUnused,
       List<CatalogChange> firstChanges) {
-    drops.withResolvedDrops(
-        table.name()::equals,
+    drops.withResolvedTable(
+        table.name(),
         callback,
         catalog -> {
           if (catalog.getDroppedTables().contains(table.name())

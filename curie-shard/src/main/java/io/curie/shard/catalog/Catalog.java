@@ -80,6 +80,11 @@ public final class Catalog {
   /** Replaces the marker of a drop when its table is created again. */
   public static final Value RECREATED = Value.from(List.of("recreated"));
 
+  /**
+   * Is defined if {@link SystemTableReader} has omitted a dropped table. No record has this key.
+   */
+  static final String OMISSION_KEY = "omits_dropped_tables";
+
   /** Of one index. Every shard holds all definitions, and receives them in one message. */
   private static final int MAX_FIELD_NAMES_LENGTH = 4096;
 
@@ -98,6 +103,7 @@ public final class Catalog {
   private final List<String> droppedTables = new ArrayList<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
   private final Credentials credentials = new Credentials();
+  private boolean omitsDroppedTables;
 
   /** Parses {@code definitions}, the union of {@link #listDefinitions} of all records. */
   public Catalog(Value definitions) {
@@ -184,6 +190,7 @@ public final class Catalog {
           copyMarks.add(
               new CopyMark(
                   key[1], key[2], key.length > 3 ? key[3] : null, CopyMark.State.parse(items)));
+      case OMISSION_KEY -> omitsDroppedTables = true;
       case "index" -> addIndex(key[1], key[2], toStrings(items));
       case ServingIndexes.KIND -> servingIndexes.addDefinition(recordKey, items);
       default -> credentials.addDefinition(recordKey, items);
@@ -225,7 +232,15 @@ public final class Catalog {
     return table;
   }
 
-  /** Returns the tables that are hidden while they are empty. Their indexes stay defined. */
+  /** Returns whether a name that this catalog lacks may be that of a dropped table. */
+  public boolean omitsDroppedTables() {
+    return omitsDroppedTables;
+  }
+
+  /**
+   * Returns the tables that are hidden while they are empty. Their indexes stay defined. A shard's
+   * copy {@linkplain #omitsDroppedTables omits} them.
+   */
   public List<String> getDroppedTables() {
     return Collections.unmodifiableList(droppedTables);
   }

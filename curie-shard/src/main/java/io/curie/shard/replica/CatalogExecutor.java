@@ -4,12 +4,10 @@ import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
-import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
-import io.curie.records.KeyedRecord;
-import io.curie.records.RecordBatch;
 import io.curie.records.StoredTables;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.SystemTableReader;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.IndexBuilder;
 import io.curie.shard.rpc.ReplicaReply;
@@ -18,16 +16,12 @@ import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the system table to other shards' caches, and refreshes this shard's on demand. */
 public final class CatalogExecutor {
-  private static final int SCAN_STEP_RECORD_COUNT = 256;
   private static final int MAX_CHECKED_CHANGE_COUNT = 1024;
   private static final Duration BUILD_TIMEOUT = Duration.ofMillis(500);
 
@@ -71,6 +65,20 @@ public final class CatalogExecutor {
         });
   }
 
+  public void readTable(ReplicaRequest.ReadTable request, Consumer<ReplicaReply> callback) {
+    readBatcher.await(
+        getSystemPartitions(),
+        Partition.CURRENT_RECORDS,
+        callback,
+        replicas -> {
+          Partition replica = replicas.get(Partitioner.SYSTEM_PARTITION);
+          Value definitions =
+              createReader(replica).readTableDefinitions(request.table(), replica::getRecord);
+          callback.accept(
+              new ReplicaReply.Definitions(/* version= */ 0, definitions, /* catalogEpoch= */ 0));
+        });
+  }
+
   static BitSet getSystemPartitions() {
     var partitions = new BitSet();
     partitions.set(Partitioner.SYSTEM_PARTITION);
@@ -95,9 +103,7 @@ public final class CatalogExecutor {
   private Snapshot getSnapshot(Partition replica) {
     Snapshot current = snapshot;
     if (current == null || !isUnchanged(current, replica)) {
-      Value definitions =
-          readDefinitions(
-              (after, limit) -> replica.scanRecords(Limits.SYSTEM_TABLE, after, limit), siteNames);
+      Value definitions = createReader(replica).readSharedDefinitions();
       current = new Snapshot(replica, definitions, Catalog.computeDigest(definitions));
     }
     snapshot = current;
@@ -115,23 +121,9 @@ public final class CatalogExecutor {
         && changes.stream().noneMatch(key -> key.getTable().equals(Limits.SYSTEM_TABLE));
   }
 
-  /** {@code scanner} returns a limited number of the system table's records after a key. */
-  static Value readDefinitions(
-      BiFunction<@Nullable RecordKey, Integer, RecordBatch> scanner, List<String> siteNames) {
-    Map<String, Value> definitions = new HashMap<>();
-    RecordKey after = null;
-    RecordBatch step;
-    do {
-      step = scanner.apply(after, SCAN_STEP_RECORD_COUNT);
-      for (KeyedRecord keyed : step.records()) {
-        after = keyed.key();
-        if (keyed.record().isPresent()) {
-          RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));
-          definitions.putAll(Catalog.listDefinitions(after.getKey(), body));
-        }
-      }
-    } while (!step.isLast());
-    return new Value.ObjectValue(definitions);
+  private SystemTableReader createReader(Partition replica) {
+    return new SystemTableReader(
+        (after, limit) -> replica.scanRecords(Limits.SYSTEM_TABLE, after, limit), siteNames);
   }
 
   public ReplicaReply readCopy(ReplicaRequest.ReadCatalogCopy request) {

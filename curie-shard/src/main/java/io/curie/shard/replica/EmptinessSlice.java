@@ -1,20 +1,17 @@
 package io.curie.shard.replica;
 
-import io.curie.crdt.RecordKey;
-import io.curie.partition.Partition;
-import io.curie.partition.state.EmptyRanges;
-import io.curie.records.RecordBatch;
+import io.curie.records.RecordCounts;
+import io.curie.records.RecordCounts.Presence;
+import io.curie.records.RecordStore;
 import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.storage.NonBlockingReader;
-import io.curie.storage.Store;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a record of a table, one partition after another. All requests share the progress in
- * each replica's {@link EmptyRanges}, so none repeats what another has read.
+ * Looks for a record of a table in the {@link RecordCounts} of one partition after another. It
+ * continues the counts that an upgrade has left incomplete, whose progress all requests share.
  */
 final class EmptinessSlice {
   private static final int STEP_ROW_COUNT = 512;
@@ -25,23 +22,19 @@ final class EmptinessSlice {
   private final String table;
   private final Replicas replicas;
   private final ReplicaCall call;
+  private final RecordCounts counts;
   private final NonBlockingReader reader;
   private final BitSet remaining;
-
-  /** The position in the first of {@link #remaining}. */
-  private @Nullable RecordKey after;
-
   private int stepCount;
 
   EmptinessSlice(
-      ReplicaRequest.FindRecord request, Replicas replicas, Store store, ReplicaCall call) {
+      ReplicaRequest.FindRecord request, Replicas replicas, RecordStore records, ReplicaCall call) {
     this.replicas = replicas;
     this.call = call;
     table = request.table();
-    reader = new NonBlockingReader(store);
+    counts = records.getCounts();
+    reader = new NonBlockingReader(records.getStore());
     remaining = (BitSet) request.partitions().clone();
-    ReplicaRequest.PartitionKey start = request.after();
-    after = start != null && start.partition() == remaining.nextSetBit(0) ? start.key() : null;
   }
 
   void readStep() {
@@ -50,57 +43,24 @@ final class EmptinessSlice {
       call.accept(new ReplicaReply.Unreadable(unreadable));
       return;
     }
-    for (int id = remaining.nextSetBit(0); id >= 0; id = remaining.nextSetBit(0)) {
-      Partition replica = replicas.get(id);
-      EmptyRanges.Range known = replica.getEmptyRanges().findRange(table);
-      if (known != null && (after == null || after.compareTo(known.lastKey()) < 0)) {
-        after = known.lastKey();
-      }
-      if (known != null && known.isWholeTable()) {
-        finishPartition(id);
-      } else if (!readBatch(replica)) {
+    for (int id : remaining.stream().toArray()) {
+      Presence presence = counts.getPresence(id, table);
+      if (presence == Presence.HAS_RECORD) {
+        call.accept(new ReplicaReply.RecordSearch(/* hasRecord= */ true, new BitSet()));
         return;
       }
+      remaining.set(id, presence == Presence.UNKNOWN);
     }
-    call.accept(new ReplicaReply.RecordSearch(/* hasRecord= */ false, remaining, null));
-  }
-
-  /** Returns true if the partition had no further row. Otherwise the call has replied, or waits. */
-  private boolean readBatch(Partition replica) {
-    RecordKey start = after;
-    RecordBatch batch =
-        call.tryRead(
+    int partition = remaining.nextSetBit(0);
+    if (partition < 0 || stepCount == MAX_STEP_COUNT) {
+      call.accept(new ReplicaReply.RecordSearch(/* hasRecord= */ false, remaining));
+    } else if (call.tryRead(
             reader,
-            () -> replica.scanRecords(reader, table, start, STEP_ROW_COUNT),
-            this::readStep);
-    if (batch == null) {
-      return false;
-    }
-    if (batch.records().stream().anyMatch(keyed -> keyed.record().isPresent())) {
-      call.accept(new ReplicaReply.RecordSearch(/* hasRecord= */ true, new BitSet(), null));
-      return false;
-    }
-    after = batch.records().isEmpty() ? start : batch.records().getLast().key();
-    if (after != null) {
-      replica.getEmptyRanges().extendRange(start, new EmptyRanges.Range(after, batch.isLast()));
-    }
-    if (batch.isLast()) {
-      finishPartition(replica.getId());
-    }
-    if (batch.records().isEmpty()) {
-      return true;
-    }
-    if (++stepCount < MAX_STEP_COUNT) {
+            () -> counts.continueCount(reader, partition, table, STEP_ROW_COUNT),
+            this::readStep)
+        != null) {
+      stepCount++;
       call.submitStep(this::readStep);
-    } else {
-      var next = after == null ? null : new ReplicaRequest.PartitionKey(replica.getId(), after);
-      call.accept(new ReplicaReply.RecordSearch(/* hasRecord= */ false, remaining, next));
     }
-    return false;
-  }
-
-  private void finishPartition(int partition) {
-    remaining.clear(partition);
-    after = null;
   }
 }

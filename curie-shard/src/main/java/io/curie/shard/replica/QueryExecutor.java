@@ -127,11 +127,10 @@ public final class QueryExecutor {
   public void findRecord(ReplicaRequest.FindRecord request, ReplicaCall call) {
     readBatcher.await(
         request.partitions(),
-        Partition.CURRENT_RECORDS,
+        Partition.CURRENT_EPOCH,
         call,
         replicas ->
-            call.awaitMemory(
-                new EmptinessSlice(request, replicas, records.getStore(), call)::readStep));
+            call.awaitMemory(new EmptinessSlice(request, replicas, records, call)::readStep));
   }
 
   private void readAllRecords(ReadPage request, String table, Replicas replicas, ReplicaCall call) {

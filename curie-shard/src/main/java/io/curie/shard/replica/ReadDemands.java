@@ -43,6 +43,7 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.CheckRecords _,
           ReplicaRequest.FindErasedKeys _,
           ReplicaRequest.ReadCatalog _,
+          ReplicaRequest.ReadTable _,
           ReplicaRequest.ReadSalvagePage _,
           ReplicaRequest.ListBackupChanges _,
           ReplicaRequest.CheckPurge _,

@@ -25,6 +25,7 @@ import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.SystemTableReader;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.RecordStamp;
@@ -174,11 +175,16 @@ final class SnapshotRead {
   private void readCatalog(ReplicaRequest.ReadCatalog request) {
     readOffThread(
         () ->
-            CatalogExecutor.readDefinitions(
-                (after, limit) ->
-                    RecordStore.scan(
-                        reader, Partitioner.SYSTEM_PARTITION, Limits.SYSTEM_TABLE, after, limit),
-                renderer.readCache().getSiteNames()),
+            new SystemTableReader(
+                    (after, limit) ->
+                        RecordStore.scan(
+                            reader,
+                            Partitioner.SYSTEM_PARTITION,
+                            Limits.SYSTEM_TABLE,
+                            after,
+                            limit),
+                    renderer.readCache().getSiteNames())
+                .readSharedDefinitions(),
         definitions ->
             respond(
                 new ReplicaReply.Definitions(

@@ -113,9 +113,7 @@ public interface ReplicaReply {
 
   /** Without a record so far, the search continues in {@code remainingPartitions}, if any. */
   @Tag(71)
-  record RecordSearch(
-      boolean hasRecord, BitSet remainingPartitions, ReplicaRequest.@Nullable PartitionKey after)
-      implements ReplicaReply {}
+  record RecordSearch(boolean hasRecord, BitSet remainingPartitions) implements ReplicaReply {}
 
   /** A present record. */
   @Tag(7)

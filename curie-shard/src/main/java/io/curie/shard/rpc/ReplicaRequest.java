@@ -322,18 +322,19 @@ public sealed interface ReplicaRequest {
   @Tag(26)
   record ReadTips(int partition, VersionVector sequences) implements ReplicaRequest {}
 
+  /**
+   * Reads the definitions of one table, even if it is dropped; {@link ReplicaReply.Definitions}.
+   */
+  @Tag(72)
+  record ReadTable(String table) implements ReplicaRequest {}
+
   /** Lists the tables that may have records in {@code partitions}; {@link ReplicaReply.Tables}. */
   @Tag(70)
   record ListStoredTables(BitSet partitions) implements ReplicaRequest {}
 
-  /**
-   * Looks for a present record of {@code table}; {@link ReplicaReply.RecordSearch}.
-   *
-   * @param after counts only if its partition is the first of {@code partitions}
-   */
+  /** Looks for a present record of {@code table}; {@link ReplicaReply.RecordSearch}. */
   @Tag(71)
-  record FindRecord(BitSet partitions, String table, @Nullable PartitionKey after)
-      implements ReplicaRequest {}
+  record FindRecord(BitSet partitions, String table) implements ReplicaRequest {}
 
   /** Gives the leader a part of an encoded {@link RowChunk}; {@link ReplicaReply.PartReceived}. */
   @Tag(27)

@@ -9,7 +9,7 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +30,7 @@ public final class IndexBuilder {
   private final ReplacedIndexes replaced;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private List<IndexDefinition> definitions = List.of();
+  private List<IndexDefinition> droppedIndexes = List.of();
   private boolean isRunning;
   private boolean isSuspended;
 
@@ -46,17 +47,16 @@ public final class IndexBuilder {
    * are built again if it returns. They stay only while this shard has rows of it.
    */
   void setDefinitions(Catalog catalog, @Nullable Integer actor, boolean isContinuous) {
-    Set<String> dropped = Set.copyOf(catalog.getDroppedTables());
-    Set<IndexDefinition> retained = new HashSet<>(indexes.getDefinitions());
-    retained.removeIf(index -> !dropped.contains(index.table()));
-    if (!retained.isEmpty()) {
+    droppedIndexes = new ArrayList<>(indexes.getDefinitions());
+    droppedIndexes.removeIf(index -> catalog.findTable(index.table()) != null);
+    if (!droppedIndexes.isEmpty()) {
       Set<String> stored = StoredTables.listTables(indexes.getStore(), new byte[0]);
-      retained.removeIf(index -> !stored.contains(index.table()));
+      droppedIndexes.removeIf(index -> !stored.contains(index.table()));
     }
+    // A copy that an earlier release has stored includes the dropped tables.
+    Set<String> dropped = Set.copyOf(catalog.getDroppedTables());
     definitions =
-        catalog.getIndexes().stream()
-            .filter(index -> !dropped.contains(index.table()) || retained.contains(index))
-            .toList();
+        catalog.getIndexes().stream().filter(index -> !dropped.contains(index.table())).toList();
     replaced.setDefinitions(definitions, catalog.getServingIndexes(), actor, isContinuous);
     applyDefinitions();
   }
@@ -67,7 +67,10 @@ public final class IndexBuilder {
 
   private void applyDefinitions() {
     indexes.setDefinitions(
-        Stream.concat(definitions.stream(), replaced.listPredecessors().stream()).toList());
+        Stream.of(definitions, replaced.listPredecessors(), droppedIndexes)
+            .flatMap(List::stream)
+            .distinct()
+            .toList());
     startBuilding();
   }
 
