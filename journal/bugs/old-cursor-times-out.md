@@ -10,8 +10,10 @@
 - **What remains:**
   - A page still passes every posting that has moved ahead of its cursor. After 1,024 steps of that, the [cursor expires](../expiring-cursors.md).
   - Keys beyond the filter's memory need searches. [Additions to sets](additions-to-sets-expire-cursors.md) did too.
-  - Each round of 256 records builds its filter again. With 40,000 of 75,000 keys moved, a tester measured pages with `fields` of 1.6 to 2.2 s instead of 0.2 s, and up to 17 s on saturated cores.
-    A shared filter would have to resume its scan in another snapshot of the history, and would compete with the sorted runs for their cache. It was not built.
+  - Pages that each miss over 16 newly moved keys scan the history again, at about the cost of those misses.
+- **Second symptom:** Each round of 256 records built its filter again. With 40,000 of 75,000 keys moved, a tester measured pages with `fields` of 1.6 to 2.2 s instead of 0.2 s.
+  A completed page now leaves its table in the cache of the sorted runs. Nobody resumes its scan: a key's oldest matching version is final, so the unchanged table is valid for all later pages.
+  It does so only if both fit in three quarters of that cache (`OldCursorTest.laterRoundOfAPageRepeatsNoWorkOnTheHistory`).
 - **Cost:** 13 to 27 bytes for each moved key while such a page is read, up to a third of the response limit: at least 130,000 keys per shard, and 650,000 with 1 GiB of heap per shard.
   Keys are compared by a 64-bit hash.
 - **Tests:** `OldCursorTest`. With sorted segments, before the [log](../term-history-log.md), additions to the sets of 10,000 keys took 441 steps. They take fewer than 78 if each removal precedes the addition.

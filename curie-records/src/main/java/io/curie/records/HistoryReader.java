@@ -49,6 +49,10 @@ final class HistoryReader {
     return savepoint;
   }
 
+  Object getContentVersion() {
+    return contentVersion;
+  }
+
   int getPartition() {
     return keys.partition();
   }

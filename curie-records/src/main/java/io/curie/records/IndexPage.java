@@ -86,7 +86,7 @@ public final class IndexPage implements IndexTask {
     hasMovedKeys = movedKeys != null && !movedKeys.isEmpty();
     if (movedKeys != null && after != null) {
       movedKeys.setPageStart(
-          posting -> order.compare(createHit(posting.copyTerm(), posting), after) <= 0);
+          after, posting -> order.compare(createHit(posting.copyTerm(), posting), after) <= 0);
     }
   }
 
@@ -114,9 +114,14 @@ public final class IndexPage implements IndexTask {
           removalBudget);
     }
     selectBestHits();
-    return remainingRanges.isEmpty()
-        && remainingConflictRanges.isEmpty()
-        && (movedKeys == null || !movedKeys.hasRemovals());
+    boolean isComplete =
+        remainingRanges.isEmpty()
+            && remainingConflictRanges.isEmpty()
+            && (movedKeys == null || !movedKeys.hasRemovals());
+    if (isComplete && movedKeys != null) {
+      movedKeys.shareFilters();
+    }
+    return isComplete;
   }
 
   /** Returns the hits of the complete page, in order. Large ones may not reach the limit. */

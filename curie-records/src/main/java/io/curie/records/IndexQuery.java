@@ -43,6 +43,7 @@ public final class IndexQuery {
 
   private final PostingTree tree;
   private final IndexReader reader;
+  private final Where where;
   private final IntFunction<@Nullable TermHistory> histories;
   private final SortedRunCache sortedRuns;
   private final List<TermSavepoint> savepoints = new ArrayList<>();
@@ -59,6 +60,7 @@ public final class IndexQuery {
     this.histories = histories;
     this.sortedRuns = sortedRuns;
     this.tree = tree;
+    this.where = where;
     reader = new IndexReader(layout, tree.getView(), where, partitions);
   }
 
@@ -85,7 +87,9 @@ public final class IndexQuery {
     }
   }
 
-  /** Keeps a page's {@link PlacementFilter}s to a third of {@code maxHeldBytes}. */
+  /**
+   * Keeps a page's own and shared {@link PlacementFilter}s to a third of {@code maxHeldBytes} each.
+   */
   public void setMemoryLimit(long maxHeldBytes) {
     maxFilterBytes = maxHeldBytes / 3;
   }
@@ -192,7 +196,7 @@ public final class IndexQuery {
       reader.close();
       throw CurieException.invalidRequest("cursor has savepoints of other partitions");
     }
-    var movedKeys = new MovedKeys(reader, order, maxFilterBytes, sortedRuns);
+    var movedKeys = new MovedKeys(reader, where, order, maxFilterBytes, sortedRuns);
     BitSet partitions = reader.getPartitions();
     for (int partition = partitions.nextSetBit(0);
         partition >= 0;

@@ -1,12 +1,17 @@
 package io.curie.records;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Where;
 import io.curie.records.OverflowValues.Version;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayDeque;
@@ -21,6 +26,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +76,14 @@ final class MovedKeys {
   private final Map<RecordKey, Placement> placements = new HashMap<>();
 
   private final Map<Integer, PlacementFilter> filters = new HashMap<>();
+
+  /** The tables of earlier pages, by partition. Their size counts in {@link #sharedBytes}. */
+  private final Map<Integer, PlacementTable> sharedTables = new HashMap<>();
+
+  private final Supplier<HashCode> whereHash;
   private final long maxFilterBytes;
+  private @Nullable IndexHit pageStart;
+  private long sharedBytes;
   private Predicate<Posting> precedesPage = _ -> false;
   private long placementBytes;
   private long filterBytes;
@@ -85,11 +98,23 @@ final class MovedKeys {
   /** What the history has cost so far, in the unit of a {@link StepBudget}. */
   private long spentBytes;
 
-  MovedKeys(IndexReader reader, HitOrder order, long maxFilterBytes, SortedRunCache sortedRuns) {
+  MovedKeys(
+      IndexReader reader,
+      Where where,
+      HitOrder order,
+      long maxFilterBytes,
+      SortedRunCache sortedRuns) {
     this.maxFilterBytes = maxFilterBytes;
     this.reader = reader;
     this.order = order;
     this.sortedRuns = sortedRuns;
+    whereHash =
+        Suppliers.memoize(
+            () -> {
+              var writer = new ByteWriter();
+              where.encode(writer);
+              return Hashing.sha256().hashBytes(writer.toByteArray());
+            });
     reverse = order == HitOrder.DESCENDING;
   }
 
@@ -103,8 +128,41 @@ final class MovedKeys {
   }
 
   /** {@code condition} tells whether a hit under a posting belongs to an earlier page. */
-  void setPageStart(Predicate<Posting> condition) {
+  void setPageStart(IndexHit after, Predicate<Posting> condition) {
+    pageStart = after;
     precedesPage = condition;
+  }
+
+  /** Leaves the filters to the later pages of the query. This page must be complete. */
+  void shareFilters() {
+    if (sortedRunBytes + sharedBytes + filterBytes > sortedRuns.getCapacityBytes() * 3 / 4) {
+      return; // They could evict the runs of this query.
+    }
+    filters.forEach(
+        (partition, filter) -> {
+          PlacementTable table = filter.findValidTable();
+          PlacementTable shared = sharedTables.get(partition);
+          if (table != null && (shared == null || shared.getKeyCount() <= table.getKeyCount())) {
+            SortedRunCache.TableKey key =
+                createCacheKey(Objects.requireNonNull(partitions.get(partition)));
+            sortedRuns.putTable(key, pageStart, table);
+          }
+        });
+    filters.clear();
+  }
+
+  private void loadSharedTable(HistoryReader changed) {
+    PlacementTable table =
+        changed.readsStore() ? sortedRuns.findTable(createCacheKey(changed), pageStart) : null;
+    if (table != null && sharedBytes + table.getSizeBytes() <= maxFilterBytes) {
+      sharedTables.put(changed.getPartition(), table);
+      sharedBytes += table.getSizeBytes();
+    }
+  }
+
+  private SortedRunCache.TableKey createCacheKey(HistoryReader changed) {
+    return new SortedRunCache.TableKey(
+        changed.getContentVersion(), changed.getSavepoint(), order, whereHash.get());
   }
 
   boolean isEmpty() {
@@ -141,6 +199,7 @@ final class MovedKeys {
       }
       if (changed.isSorted()) {
         unsortedPartitions.remove();
+        loadSharedTable(changed);
         addRemovalCursors(changed, keys);
         addRemovalCursors(changed, IndexReader.OVERFLOW_RANGE);
       }
@@ -220,9 +279,11 @@ final class MovedKeys {
       return placement;
     }
     PlacementFilter filter = filters.get(posting.getPartition());
-    if (filter != null
-        && (filter.excludesPosting(posting)
-            || (posting.isRemoval() && !matchesRecord(reader.readRecord(posting, budget))))) {
+    PlacementTable shared = sharedTables.get(posting.getPartition());
+    if ((shared != null && PlacementFilter.excludesPosting(shared, posting))
+        || (filter != null && filter.excludesPosting(posting))
+        || ((shared != null || filter != null)
+            && (posting.isRemoval() && !matchesRecord(reader.readRecord(posting, budget))))) {
       return Placement.UNLISTED;
     }
     placement = new VersionSearch(posting, key, changed, budget).findPlacement();
@@ -236,7 +297,7 @@ final class MovedKeys {
   }
 
   long getHeldBytes() {
-    long heldBytes = placementBytes + filterBytes;
+    long heldBytes = placementBytes + filterBytes + sharedBytes;
     for (HistoryReader changed : partitions.values()) {
       heldBytes += changed.getHeldBytes();
     }

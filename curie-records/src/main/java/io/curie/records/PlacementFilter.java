@@ -1,9 +1,12 @@
 package io.curie.records;
 
+import static io.curie.records.PlacementTable.EMPTY_SLOT;
+
 import com.google.common.hash.Hashing;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes of the terms under which one partition's {@link MovedKeys} are listed, from a sequential
@@ -13,8 +16,6 @@ import java.util.function.Predicate;
 final class PlacementFilter {
   /** Scanning this many takes about as long as one search. */
   private static final int STEP_CHANGE_COUNT = 512;
-
-  private static final short EMPTY_SLOT = 0;
 
   /** Only a search can find the key's term. The hashes of terms are odd. */
   private static final short UNKNOWN_TERM = 2;
@@ -44,9 +45,7 @@ final class PlacementFilter {
   /** The scan has continued to the end of a catch-up only for the keys that it already had. */
   private boolean hasOmittedKeys;
 
-  private long[] keyHashes = new long[2];
-  private short[] termHashes = new short[2];
-  private int keyCount;
+  private final PlacementTable table = new PlacementTable();
 
   PlacementFilter(
       IndexReader reader, boolean reverse, HistoryReader history, Predicate<Posting> precedesPage) {
@@ -60,8 +59,21 @@ final class PlacementFilter {
 
   /** Returns true only if the posting's key has moved, and this page does not list it there. */
   boolean excludesPosting(Posting posting) {
-    short termHash = termHashes[findSlot(hashKey(posting.copyKeySuffix()))];
-    return !isWithinCatchUp && (termHash & 1) == 1 && termHash != hashTerm(posting);
+    return !isWithinCatchUp && excludesPosting(table, posting);
+  }
+
+  /**
+   * As above, for the table of a completed page of the same query that started no later. A key's
+   * oldest matching version is final, so the table stays valid while the history grows.
+   */
+  static boolean excludesPosting(PlacementTable table, Posting posting) {
+    short termHash = table.getTermHash(hashKey(posting.copyKeySuffix()));
+    return (termHash & 1) == 1 && termHash != hashTerm(posting);
+  }
+
+  /** Returns null while a later entry of a catch-up may invalidate the table. */
+  @Nullable PlacementTable findValidTable() {
+    return isWithinCatchUp ? null : table;
   }
 
   /**
@@ -70,8 +82,8 @@ final class PlacementFilter {
    * @return by how many bytes this filter has grown
    */
   long scanStep(long freeBytes, StepBudget budget) {
-    long oldBytes = getSizeBytes();
-    boolean isFull = oldBytes > freeBytes && !hasCapacity(keyCount + STEP_CHANGE_COUNT);
+    long oldBytes = table.getSizeBytes();
+    boolean isFull = oldBytes > freeBytes && !table.hasCapacity(STEP_CHANGE_COUNT);
     hasOmittedKeys |= isFull && isWithinCatchUp;
     int changeCount = 0;
     while (changeCount < STEP_CHANGE_COUNT
@@ -79,7 +91,7 @@ final class PlacementFilter {
         && (isWithinCatchUp || !(isFull || hasOmittedKeys))) {
       changeCount += scanBlock(budget);
     }
-    return getSizeBytes() - oldBytes;
+    return table.getSizeBytes() - oldBytes;
   }
 
   /** Returns the number of the block's entries. */
@@ -109,28 +121,20 @@ final class PlacementFilter {
     return entryCount;
   }
 
-  private boolean hasCapacity(int count) {
-    return 4L * count <= 3L * keyHashes.length;
-  }
-
-  private long getSizeBytes() {
-    return (long) keyHashes.length * (Long.BYTES + Short.BYTES);
-  }
-
   /** The removals of a key's first change after the savepoint are postings that it had at that. */
   private void addChange(long keyHash, TermChange change) {
-    short known = termHashes[findSlot(keyHash)];
+    short known = table.getTermHash(keyHash);
     if (known == EMPTY_SLOT && hasOmittedKeys) {
       return;
     }
     if (known == hashPosition(change.position()) || cancelsRemoval(change)) {
-      putTermHash(keyHash, UNKNOWN_TERM);
+      table.putTermHash(keyHash, UNKNOWN_TERM);
     } else if (known != UNKNOWN_TERM && (known & 1) == 0) {
       // A write before the savepoint may follow the merge of its admission.
       boolean isFirstChange = change.position() > savepoint.position();
       short termHash = isFirstChange ? findTermHash(change, known) : UNKNOWN_TERM;
       if (termHash != EMPTY_SLOT) {
-        putTermHash(keyHash, termHash);
+        table.putTermHash(keyHash, termHash);
       }
     }
   }
@@ -186,38 +190,6 @@ final class PlacementFilter {
             == Posting.REMOVAL
         && !ConflictPostings.isConflictPosting(posting)
         && !OverflowValues.isEntry(posting);
-  }
-
-  private void putTermHash(long keyHash, short termHash) {
-    int slot = findSlot(keyHash);
-    boolean isNewKey = termHashes[slot] == EMPTY_SLOT;
-    keyHashes[slot] = keyHash;
-    termHashes[slot] = termHash;
-    if (isNewKey && !hasCapacity(++keyCount)) {
-      growTable();
-    }
-  }
-
-  private void growTable() {
-    long[] oldKeyHashes = keyHashes;
-    short[] oldTermHashes = termHashes;
-    keyHashes = new long[2 * oldKeyHashes.length];
-    termHashes = new short[keyHashes.length];
-    keyCount = 0;
-    for (int slot = 0; slot < oldKeyHashes.length; slot++) {
-      if (oldTermHashes[slot] != EMPTY_SLOT) {
-        putTermHash(oldKeyHashes[slot], oldTermHashes[slot]);
-      }
-    }
-  }
-
-  private int findSlot(long keyHash) {
-    int mask = keyHashes.length - 1;
-    int slot = (int) keyHash & mask;
-    while (termHashes[slot] != EMPTY_SLOT && keyHashes[slot] != keyHash) {
-      slot = (slot + 1) & mask;
-    }
-    return slot;
   }
 
   private static long hashKey(byte[] keySuffix) {

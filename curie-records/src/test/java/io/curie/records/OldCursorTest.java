@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of a query whose keys have moved so often that their history is in several extents. */
 final class OldCursorTest {
@@ -97,7 +96,6 @@ final class OldCursorTest {
   }
 
   @Test
-  @ExpectedToFail(value = "each round builds its own filter", withExceptions = AssertionError.class)
   void laterRoundOfAPageRepeatsNoWorkOnTheHistory() {
     IntStream.range(0, 42_000).forEach(number -> writeValue(number, number));
     List<TermSavepoint> savepoints = List.of(new TermSavepoint(position, 0));
@@ -121,6 +119,39 @@ final class OldCursorTest {
     }
 
     assertThat(stepCounts.getLast()).as("%s", stepCounts).isLessThan(stepCounts.getFirst() / 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void pagesThatShareFiltersAreExactWhileKeysMoveAndPagesAreRepeated(HitOrder order) {
+    int keyCount = 6000;
+    IntStream.range(0, keyCount)
+        .forEach(number -> writeValue(number, List.of(number, number + 0.5)));
+    List<TermSavepoint> savepoints = List.of(new TermSavepoint(position, 0));
+    List<IndexHit> expected = RecordWriter.readPage(createQuery(Where.ALL), order, null, keyCount);
+    for (int count = 0; count < 3 * keyCount; count++) {
+      moveRandomKey(keyCount);
+    }
+
+    for (int count = 0; count < 40; count++) {
+      int start = random.nextInt(keyCount - 101);
+      IndexPage page =
+          RecordWriter.runTask(
+              createQuery(Where.ALL).startPage(order, expected.get(start), 100, savepoints));
+
+      assertThat(listKeys(page.getHits()))
+          .isEqualTo(listKeys(expected.subList(start + 1, start + 101)));
+      IntStream.range(0, 100).forEach(_ -> moveRandomKey(keyCount));
+    }
+  }
+
+  private void moveRandomKey(int keyCount) {
+    int number = random.nextInt(keyCount);
+    switch (random.nextInt(3)) {
+      case 0 -> writeValue(number, List.of(random.nextInt(keyCount)));
+      case 1 -> writeValue(number, List.of(number + 0.5, random.nextInt(keyCount)));
+      default -> writeValue(number, random.nextInt(keyCount));
+    }
   }
 
   private void addElements(int keyNumber, Object... elements) {
