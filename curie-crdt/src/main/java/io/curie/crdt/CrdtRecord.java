@@ -410,8 +410,9 @@ public final class CrdtRecord {
     return "CrdtRecord[sizeBytes=" + getSizeBytes() + ", frontier=" + getFrontier() + "]";
   }
 
+  /** Returns whether both records have the same bytes, and so the same behavior. */
   @SuppressWarnings("ReferenceEquality") // Spares a shared list its encoding.
-  boolean hasSameEncoding(CrdtRecord other) {
+  public boolean hasSameEncoding(CrdtRecord other) {
     return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length)
         && (fragmentList == other.fragmentList || Arrays.equals(toBytes(), other.toBytes()));
   }

@@ -651,6 +651,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
               services.toLeaderServices(),
               group,
               state,
+              state.createEarlyPlanner(plans),
               catchUpSource,
               restartDetector,
               branches,

@@ -6,6 +6,7 @@ import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.runtime.Worker;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class RecordCache {
   /** The heap that an object may need beyond its encoding, for its parsed fragments. */
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
 
+  private static final int MAX_LARGE_SIZE_COUNT = 4096;
   private static final int IS_PREPARED = Integer.MIN_VALUE;
 
   /** The tag of a prepared version's entry that is a {@link RecordJoin} into the current one. */
@@ -43,6 +45,9 @@ final class RecordCache {
 
   /** In order of access. No key is also in {@link #encodedRecords}. */
   private final SequencedMap<RecordKey, DeltaChain> objects = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The sizes of the latest very large records, by their keys' hashes. They outlast eviction. */
+  private final SequencedMap<Integer, Integer> largeSizes = new LinkedHashMap<>();
 
   private final long maxObjectBytes;
   private long objectBytes;
@@ -94,6 +99,7 @@ final class RecordCache {
 
   /** Caches a record that was just read. */
   void add(RecordKey key, DeltaChain chain) {
+    recordSize(key, chain.record());
     if (isLarge(chain.record())) {
       putObject(key, chain);
     } else {
@@ -103,11 +109,28 @@ final class RecordCache {
 
   /** Leaves an uncached record uncached, so that bulk writes do not evict the records in use. */
   void update(RecordKey key, CrdtRecord before, DeltaChain after) {
+    recordSize(key, after.record());
     if (isKeptAsObject(before, after.record())) {
       putObject(key, after);
     } else {
       removeObject(key);
       encodedRecords.replace(key.toBytes(), after.record().toByteBuffer(), getTag(after));
+    }
+  }
+
+  /** See {@link RecordStore#estimateLargeBytes}. */
+  int estimateLargeBytes(RecordKey key) {
+    return largeSizes.isEmpty() ? 0 : largeSizes.getOrDefault(key.hashCode(), 0);
+  }
+
+  private void recordSize(RecordKey key, CrdtRecord record) {
+    if (record.getSizeBytes() >= Worker.LARGE_INPUT_BYTES) {
+      largeSizes.putLast(key.hashCode(), record.getSizeBytes());
+      if (largeSizes.size() > MAX_LARGE_SIZE_COUNT) {
+        largeSizes.pollFirstEntry();
+      }
+    } else if (!largeSizes.isEmpty()) {
+      largeSizes.remove(key.hashCode());
     }
   }
 

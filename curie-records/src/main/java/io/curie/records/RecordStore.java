@@ -5,6 +5,7 @@ import io.curie.crdt.Delta;
 import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordKey;
 import io.curie.records.migration.IndexMigration;
+import io.curie.runtime.Worker;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.Store;
@@ -289,6 +290,14 @@ public final class RecordStore {
   /** Returns the size of a record that {@link #borrowForUpdate} finds in the cache, or else -1. */
   public int getCachedBytes(int partition, RecordKey key) {
     return hasOneVersion(partition) ? cache.getSizeBytes(key) : -1;
+  }
+
+  /**
+   * Returns the size of a record of at least {@link Worker#LARGE_INPUT_BYTES} that was among the
+   * last such ones to be read or written, or else 0. It reads nothing, and may be wrong.
+   */
+  public int estimateLargeBytes(RecordKey key) {
+    return cache.estimateLargeBytes(key);
   }
 
   private boolean hasOneVersion(int partition) {

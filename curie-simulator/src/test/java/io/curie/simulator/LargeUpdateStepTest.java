@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Measures a step's work by its allocations, which unlike its time do not depend on the machine.
@@ -118,9 +120,6 @@ final class LargeUpdateStepTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a partition's writes wait for the evaluation of each earlier write",
-      withExceptions = AssertionError.class)
   void slowUpdateDelaysNoWriteOfAnotherKey() {
     var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
     sites.update(0, "case", Update.builder().set("note", "x".repeat(300_000)));
@@ -133,6 +132,67 @@ final class LargeUpdateStepTest {
 
     assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(100));
+  }
+
+  @ParameterizedTest(name = "historyDays={0}")
+  @ValueSource(ints = {0, 7})
+  void slowUpdatesDelayNoWriteOfAnotherKeyWhileAnotherSiteWrites(int historyDays) {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
+    sites.call(0, new Request.PutTable(Schema.TABLE, false, Map.of(), historyDays));
+    sites.runSeconds(3);
+    sites.cluster.getNodes(0).forEach(node -> node.setMinWorkerNanos(200_000_000));
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      Update update = Update.builder().set("note", "x".repeat(300_000) + index).build();
+      sites.cluster.submit(
+          0, new Request.UpdateRecord(Schema.TABLE, "case-" + index, update, null), responses::add);
+    }
+
+    int writeCount = 0;
+    while (responses.size() < 2) {
+      sites.update(1, "remote", Update.builder().set("status", writeCount));
+      long startNanos = sites.cluster.getEvents().getNowNanos();
+      sites.update(0, "other", Update.builder().set("status", writeCount++));
+      assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+          .isLessThan(Duration.ofMillis(100));
+      sites.runSeconds(0.05);
+    }
+
+    assertThat(writeCount).isGreaterThan(10);
+    assertThat(responses).hasOnlyElementsOfType(Response.Written.class);
+    assertThat(sites.awaitConvergence()).hasSize(4);
+  }
+
+  /** Each seed mixes large increments with small and remote writes of their key, and failovers. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void earlyEvaluationAppliesEachWriteOnceOnAllReplicas(int seed) {
+    var sites = new ScriptedCluster(seed, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
+    sites.call(0, new Request.PutTable(Schema.TABLE, false, Map.of(), seed % 2 * 7));
+    sites.runSeconds(3);
+    sites.cluster.getNodes(0).forEach(node -> node.setMinWorkerNanos(30_000_000));
+    var random = new Random(seed);
+    List<Response> responses = new ArrayList<>();
+
+    for (int index = 0; index < 100; index++) {
+      Update.Builder update = Update.builder().increment("count", 1);
+      if (random.nextInt(5) == 0) {
+        update.set("note", "x".repeat(270_000) + index);
+      }
+      String key = "case-" + random.nextInt(3);
+      sites.cluster.submit(
+          random.nextInt(4) / 3,
+          new Request.UpdateRecord(Schema.TABLE, key, update.build(), null),
+          responses::add);
+      if (index % 30 == 29) {
+        sites.cluster.getNodes(0).get(index / 30).handOffLeaderships();
+      }
+      sites.runSeconds(random.nextDouble(0.2));
+    }
+    sites.cluster.awaitResponses();
+
+    assertThat(responses).hasSize(100).hasOnlyElementsOfType(Response.Written.class);
+    assertThat(sites.awaitTotalCount()).isEqualTo(100);
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.curie.partition.catchup.StepProposer;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.EarlyPlanner;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
@@ -85,6 +86,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       LeaderServices services,
       Group<Optional<ApplyResult>> group,
       PartitionView state,
+      EarlyPlanner planner,
       CatchUpSource catchUpSource,
       RestartDetector restartDetector,
       BranchIndex branches,
@@ -100,7 +102,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
     update = services.environment().scheduler().createTrigger(this::update);
     writeHolds = new WriteHolds(services.environment().scheduler());
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
-    proposals = new ProposalQueue(services, group, grant, restartDetector, this::proposeAdvance);
+    proposals =
+        new ProposalQueue(
+            services, group, state, planner, grant, restartDetector, this::proposeAdvance);
 
     epochHolds = new EpochHolds(grant, state.getBatches(), this::updateIfReleased);
     batches =
@@ -453,7 +457,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
     // A further admission would make every later entry wait for the rest of the running one.
     // A new leader would also combine it with one that is not in the log yet.
     VersionVector admissibleEpochs =
-        state.hasUnfinishedCommand() || state.isChangedBy(latestEpoch)
+        proposals.pollAdmissionDelay()
+                || state.hasUnfinishedCommand()
+                || state.isChangedBy(latestEpoch)
             ? VersionVector.EMPTY
             : windowEpochs;
     boolean hasWork =

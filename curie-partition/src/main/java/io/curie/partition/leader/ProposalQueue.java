@@ -4,6 +4,8 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.multiraft.Group;
 import io.curie.partition.state.ApplyResult;
+import io.curie.partition.state.EarlyPlanner;
+import io.curie.partition.state.PartitionView;
 import io.curie.protocol.ErrorCode;
 import io.curie.runtime.SiteClock;
 import java.util.ArrayDeque;
@@ -14,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes of one leadership that are not in the log yet, in arrival order. A write is checked
  * once the current epoch is known. It is proposed once the leadership's branch has started and the
- * log has room.
+ * log has room. Those of other keys can overtake it in the {@link LargeWriteQueue}.
  */
 final class ProposalQueue {
-  private record CheckedWrite(PendingWrite write, byte[] entry) {}
+  record CheckedWrite(PendingWrite write, byte[] entry) {}
 
   private final SiteClock clock;
   private final EpochService epochs;
@@ -26,6 +28,7 @@ final class ProposalQueue {
   private final Runnable advanceProposer;
   private final BranchStarter branchStarter;
   private final WriteBackpressure backpressure;
+  private final LargeWriteQueue largeWrites;
 
   // The front and the back of the queue.
   private final Queue<CheckedWrite> checkedWrites = new ArrayDeque<>();
@@ -39,6 +42,8 @@ final class ProposalQueue {
   ProposalQueue(
       LeaderServices services,
       Group<Optional<ApplyResult>> group,
+      PartitionView state,
+      EarlyPlanner planner,
       EpochGrant grant,
       RestartDetector restartDetector,
       Runnable advanceProposer) {
@@ -51,6 +56,8 @@ final class ProposalQueue {
         new BranchStarter(
             group, restartDetector, services.environment().random(), this::proposeWrites);
     backpressure = new WriteBackpressure(clock, group);
+    largeWrites =
+        new LargeWriteQueue(services.environment(), group, state, planner, this::releaseWrites);
   }
 
   /** With the current epoch, the write follows its causes and every seal of an earlier leader. */
@@ -73,6 +80,11 @@ final class ProposalQueue {
     }
   }
 
+  /** See {@link LargeWriteQueue#pollAdmissionDelay}. */
+  boolean pollAdmissionDelay() {
+    return largeWrites.pollAdmissionDelay();
+  }
+
   boolean isAbsorbingBurst() {
     return backpressure.isAbsorbingBurst();
   }
@@ -88,12 +100,14 @@ final class ProposalQueue {
       backpressure.recordExpiredWrite();
       refuseAsOverloaded(removeCheckedWrite().write());
     }
+    largeWrites.removeExpiredWrites(ProposalQueue::refuseAsOverloaded);
     proposeWrites();
   }
 
   /** Refuses all present and later writes. */
   void close() {
     isClosed = true;
+    largeWrites.close();
     while (!checkedWrites.isEmpty()) {
       removeCheckedWrite().write().complete(new ApplyResult.NotLeader());
     }
@@ -121,7 +135,7 @@ final class ProposalQueue {
   /** Adds a write for which the leader's latest epoch is known to be current. */
   void addCheckedWrite(PendingWrite write) {
     byte[] entry = write.command().toLogEntry(clock.getWallMillis(), clock.getLatestMillis());
-    if (!group.hasLogCapacity(checkedBytes + entry.length)) {
+    if (!group.hasLogCapacity(checkedBytes + largeWrites.getSizeBytes() + entry.length)) {
       refuseAsOverloaded(write);
       return;
     }
@@ -134,13 +148,25 @@ final class ProposalQueue {
   }
 
   private void proposeWrites() {
-    while (!checkedWrites.isEmpty() && backpressure.mayPropose()) {
+    proposeDeferredWrites();
+    while (!checkedWrites.isEmpty() && backpressure.mayPropose() && largeWrites.mayPrecede()) {
       advanceProposer.run();
       if (!branchStarter.tryStartBranch()) {
         return;
       }
       CheckedWrite checked = removeCheckedWrite();
-      group.propose(checked.entry(), checked.write());
+      if (largeWrites.tryDeferWrite(checked)) {
+        proposeDeferredWrites();
+      } else {
+        group.propose(checked.entry(), checked.write());
+      }
+    }
+  }
+
+  private void proposeDeferredWrites() {
+    while (largeWrites.prepareFirstWrite() && backpressure.mayPropose()) {
+      advanceProposer.run();
+      largeWrites.proposeFirstWrite();
     }
   }
 

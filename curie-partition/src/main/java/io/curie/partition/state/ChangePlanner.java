@@ -9,6 +9,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.protocol.CurieException;
 import io.curie.records.PlannedChange;
 import io.curie.records.RecordStore;
+import io.curie.runtime.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * only results of pure functions, so it is no part of the replicated state.
  *
  * <p>A plan's record cannot change before the plan is used. A write is planned when it is the next
- * entry, and its key has no unmerged delta. Any other change of a key merges its deltas first.
+ * entry, and its key has no unmerged delta. Any other change of a key merges its deltas first. Only
+ * the plan of an {@link EarlyPlanner} has to be compared with the record.
  */
 final class ChangePlanner {
   /** The heap that decoded values take, as a multiple of their encoding. */
@@ -73,6 +75,11 @@ final class ChangePlanner {
   private final Predicate<WriteId> hasOutcome;
   private final PlanPool.Slot<WritePlan> writeSlot = new PlanPool.Slot<>();
   private final PlanPool.Slot<MergePlan> mergeSlot = new PlanPool.Slot<>();
+  private final PlanPool.Slot<WritePlan> earlySlot = new PlanPool.Slot<>();
+
+  /** The evaluator of the plan in {@link #earlySlot}. */
+  private @Nullable WriteEvaluator earlyEvaluator;
+
   private @Nullable RecordKey mergeKey;
 
   /** The number of merges that the last {@link #loadNextRecords} still covers. */
@@ -88,6 +95,14 @@ final class ChangePlanner {
   boolean planWrite(byte[] entry, WriteEvaluator evaluator, PlanPool pool, Runnable onPlanned) {
     if (writeSlot.isFor(entry)) {
       return true;
+    }
+    if (earlySlot.isFor(entry)) {
+      WritePlan early = findEarlyPlan(entry, evaluator);
+      earlySlot.clear();
+      if (early != null) {
+        pool.addPlan(writeSlot, entry, early);
+        return true;
+      }
     }
     if (!pool.isLarge(entry.length)) {
       var command = (Command.Write) Command.fromBytes(entry);
@@ -110,6 +125,65 @@ final class ChangePlanner {
         decoded -> createEvaluationTask(decoded, evaluator),
         onPlanned);
     return false;
+  }
+
+  /** See {@link EarlyPlanner#estimateLargeBytes}. */
+  long estimateLargeBytes(byte[] entry, RecordKey key, int actor) {
+    long recordBytes = records.estimateLargeBytes(key);
+    if (entry.length >= Worker.LARGE_INPUT_BYTES
+        || (recordBytes > 0 && !records.isInMemoryForUpdate(partition, key))) {
+      return entry.length + recordBytes;
+    }
+    if (recordBytes == 0) {
+      return 0;
+    }
+    Mutation mutation = ((Command.Write) Command.fromBytes(entry)).write().mutation();
+    long decodedBytes =
+        ChangeCost.estimateBytes(records.getForUpdate(partition, key), mutation, actor);
+    return decodedBytes >= Worker.LARGE_INPUT_BYTES ? entry.length + recordBytes : 0;
+  }
+
+  /** See {@link EarlyPlanner#computePlan}. */
+  void planEarly(
+      byte[] entry, WriteEvaluator evaluator, PlanPool pool, Runnable onStarted, Runnable onDone) {
+    earlyEvaluator = evaluator;
+    earlySlot.setSubject(entry);
+    Supplier<Supplier<WritePlan>> taskFactory =
+        () -> {
+          onStarted.run();
+          return createDecodingTask(entry);
+        };
+    records.loadForUpdate(
+        partition,
+        List.of(Command.Write.readKey(entry)),
+        () -> {
+          if (earlySlot.isFor(entry)) {
+            pool.computePlan(
+                earlySlot,
+                entry,
+                taskFactory,
+                decoded -> createEvaluationTask(decoded, evaluator),
+                onDone);
+          }
+        });
+  }
+
+  /** Returns the early plan of {@code entry}, unless any of its inputs has changed since. */
+  @Nullable WritePlan findEarlyPlan(byte[] entry, WriteEvaluator evaluator) {
+    WritePlan plan = earlySlot.findPlan(entry);
+    if (plan == null || !plan.evaluation().isKnown()) {
+      return null;
+    }
+    WriteCommand write = plan.command().write();
+    return Objects.requireNonNull(earlyEvaluator).isEquivalent(evaluator, write.mutation())
+            && Objects.requireNonNull(plan.before())
+                .hasSameEncoding(records.getForUpdate(partition, write.key()))
+        ? plan
+        : null;
+  }
+
+  void discardEarlyPlan() {
+    earlySlot.clear();
   }
 
   @Nullable WritePlan takeWritePlan(byte[] entry) {
@@ -188,6 +262,7 @@ final class ChangePlanner {
   void cancelPlans() {
     writeSlot.clear();
     mergeSlot.clear();
+    earlySlot.clear();
   }
 
   private static boolean isLargeWrite(

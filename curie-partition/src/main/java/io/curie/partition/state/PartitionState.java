@@ -466,6 +466,10 @@ public final class PartitionState implements PartitionView {
     return planner.planWrite(command, writes.createEvaluator(), pool, onPlanned);
   }
 
+  public EarlyPlanner createEarlyPlanner(PlanPool pool) {
+    return new EarlyPlanner(this, writes, planner, pool);
+  }
+
   /** Decodes the command that is applied next, and retains its plan for that. */
   public Command decodeCommand(byte[] command) {
     WritePlan writePlan = planner.takeWritePlan(command);

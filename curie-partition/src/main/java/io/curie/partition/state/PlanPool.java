@@ -44,15 +44,23 @@ public final class PlanPool {
       return change.equals(subject);
     }
 
-    void setPlan(Object change, P newPlan) {
+    void setSubject(Object change) {
       clear();
       subject = change;
+    }
+
+    void setPlan(Object change, P newPlan) {
+      setSubject(change);
       plan = newPlan;
+    }
+
+    @Nullable P findPlan(Object change) {
+      return isFor(change) ? plan : null;
     }
 
     /** Clears the slot, and returns its plan if that is for {@code change}. */
     @Nullable P takePlan(Object change) {
-      P taken = isFor(change) ? plan : null;
+      P taken = findPlan(change);
       clear();
       return taken;
     }
@@ -83,13 +91,11 @@ public final class PlanPool {
       Supplier<Supplier<P>> taskFactory,
       Function<P, @Nullable Supplier<P>> nextTaskFactory,
       Runnable onDone) {
-    slot.clear();
-    slot.subject = change;
+    slot.setSubject(change);
     Consumer<P> onPlan =
         plan -> {
           if (slot.isFor(change)) {
-            slot.setPlan(change, plan);
-            addSlot(slot, plan.estimateHeapBytes());
+            addPlan(slot, change, plan);
           }
           onDone.run();
         };
@@ -112,7 +118,9 @@ public final class PlanPool {
         });
   }
 
-  private void addSlot(Slot<?> slot, long sizeBytes) {
+  <P extends Plan> void addPlan(Slot<P> slot, Object change, P plan) {
+    slot.setPlan(change, plan);
+    long sizeBytes = plan.estimateHeapBytes();
     while (!planBytes.isEmpty() && totalBytes + sizeBytes > CAPACITY_BYTES) {
       planBytes.firstEntry().getKey().dropPlan();
     }

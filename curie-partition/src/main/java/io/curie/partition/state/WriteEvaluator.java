@@ -30,4 +30,27 @@ record WriteEvaluator(Dot dot, long restartSequence, VersionVector sequences) {
             recorded, record, context, dot, timestampMillis, restartSequence, sequences, scratch)
         : evaluateMutation(record, mutation, context, timestampMillis);
   }
+
+  /** Returns this evaluator once local writes have taken the dots before {@code sequence}. */
+  WriteEvaluator withSequence(long sequence) {
+    return new WriteEvaluator(
+        new Dot(dot.actor(), sequence), restartSequence, sequences.with(dot.actor(), sequence - 1));
+  }
+
+  /** Returns whether {@code other} evaluates {@code mutation} with the same result. */
+  boolean isEquivalent(WriteEvaluator other, Mutation mutation) {
+    return dot.equals(other.dot)
+        && restartSequence == other.restartSequence
+        && (sequences.equals(other.sequences) || !readsSequences(mutation));
+  }
+
+  private static boolean readsSequences(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.Edit edit -> edit.keep();
+      case Mutation.Timed timed -> readsSequences(timed.edit());
+      case Mutation.Restricted restricted -> readsSequences(restricted.mutation());
+      case Mutation.Delete _, Mutation.Erase _, Mutation.Refuse _ -> false;
+      case Mutation.Recorded _, Mutation.Import _, Mutation.Revert _ -> true;
+    };
+  }
 }
