@@ -49,6 +49,9 @@ final class TagSpool {
   /** The open chunks of all buckets, as a part of the tree's log. */
   private static final int LOG_TO_BUFFER_RATIO = 32;
 
+  /** A small log would otherwise make each change a row of its own. */
+  private static final int MIN_CHUNK_BYTES = 512;
+
   private static final int MAX_BATCH_CHUNK_COUNT = 256;
 
   /** The batches of a {@linkplain Bucket#isClosing closing} bucket may delay a write. */
@@ -178,7 +181,8 @@ final class TagSpool {
     }
     partitions.set(partition);
     change.encode(bucket.openChunk);
-    if (bucket.openChunk.size() >= tree.getMaxLogBytes() / LOG_TO_BUFFER_RATIO / BUCKET_COUNT) {
+    if (bucket.openChunk.size()
+        >= Math.max(MIN_CHUNK_BYTES, tree.getMaxLogBytes() / LOG_TO_BUFFER_RATIO / BUCKET_COUNT)) {
       bucket.storeOpenChunk();
       if (bucket.isClosing()) {
         shrinkBucket(bucket);

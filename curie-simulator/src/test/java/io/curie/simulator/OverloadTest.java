@@ -26,7 +26,6 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
 final class OverloadTest {
@@ -67,14 +66,36 @@ final class OverloadTest {
 
   /** A single seed can pass by chance. */
   @Test
-  @ExpectedToFail("during a catch-up, a write to a transferred key changes two versions")
   void replayNearSaturationFailsNoRequest() {
     for (seed = 1; seed <= 6; seed++) {
       verifyHealOfUncachedRecords(0.9);
     }
   }
 
+  @Test
+  void healNearSaturationEndsAndFailsNoRequest() {
+    seed = 2;
+    startHealOfUncachedRecords(0.9);
+
+    for (int second = 0; second < 60 && listKeys(createQuery("closed")).isEmpty(); second++) {
+      sites.runSeconds(1);
+    }
+    assertThat(listKeys(createQuery("closed"))).isNotEmpty();
+    sites.runSeconds(5);
+
+    stopLoad();
+    assertThat(errors).isEmpty();
+  }
+
   private void verifyHealOfUncachedRecords(double loadFraction) {
+    startHealOfUncachedRecords(loadFraction);
+    sites.runSeconds(8);
+
+    stopLoad();
+    assertThat(errors).isEmpty();
+  }
+
+  private void startHealOfUncachedRecords(double loadFraction) {
     isDataCached = false;
     startCluster(2);
     double capacity = measureCapacity();
@@ -84,10 +105,6 @@ final class OverloadTest {
     startLoad(loadFraction * capacity);
     sites.runSeconds(1);
     sites.heal();
-    sites.runSeconds(8);
-    stopLoad();
-
-    assertThat(errors).isEmpty();
   }
 
   private void runHealAt60PercentLoad() {

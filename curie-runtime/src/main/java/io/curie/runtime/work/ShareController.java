@@ -45,6 +45,7 @@ final class ShareController {
 
   private final LongSupplier idleClock;
   private final NormalDelay normalDelay = new NormalDelay();
+  private final SaturationLimit saturation = new SaturationLimit();
   private double share = 1;
 
   /** Whether the least share applies until the normal delay is measured, as in BBR's ProbeRTT. */
@@ -69,10 +70,12 @@ final class ShareController {
     this.idleClock = idleClock;
   }
 
-  /** Returns the share, between {@link #MIN_SHARE} and 1. */
+  /**
+   * Returns the share, between {@link #MIN_SHARE} and 1 unless a {@link SaturationLimit} applies.
+   */
   double getShare(long nowNanos) {
     finishInterval(nowNanos);
-    return isProbing ? MIN_SHARE : share;
+    return saturation.limitShare(isProbing ? MIN_SHARE : share);
   }
 
   void recordRequest(long nowNanos, long delayNanos) {
@@ -85,6 +88,7 @@ final class ShareController {
       lateCount += delayNanos > normalDelay.getNanos() * TOLERATED_DELAY_FACTOR ? 1 : 0;
       queuedCount += delayNanos > normalDelay.getNanos() * QUEUED_DELAY_FACTOR ? 1 : 0;
       normalDelay.addSample(delayNanos);
+      saturation.addSample(delayNanos);
     }
   }
 
@@ -113,7 +117,10 @@ final class ShareController {
       share = hasLoadRisen ? MIN_SHARE : share;
       isProbing |= hasLoadRisen || normalDelay.isExpired(nowNanos);
     }
-    double catchUpShare = updateCatchUpShare(nowNanos, elapsedNanos);
+    long idleNanos = idleClock.getAsLong() - intervalStartIdleNanos;
+    intervalStartIdleNanos += idleNanos;
+    saturation.finishInterval(elapsedNanos, idleNanos);
+    double catchUpShare = updateCatchUpShare(nowNanos, elapsedNanos, idleNanos);
     if (!isProbing) {
       share = Math.clamp(computeNextShare(usedShare), catchUpShare, 1);
     }
@@ -126,9 +133,7 @@ final class ShareController {
   }
 
   /** Returns the least share of the next interval, which is higher while a catch-up runs. */
-  private double updateCatchUpShare(long nowNanos, long elapsedNanos) {
-    long idleNanos = idleClock.getAsLong() - intervalStartIdleNanos;
-    intervalStartIdleNanos += idleNanos;
+  private double updateCatchUpShare(long nowNanos, long elapsedNanos, long idleNanos) {
     double intervalSpareShare = Math.min(1, (double) (idleNanos + workNanos) / elapsedNanos);
     spareShare += SPARE_SMOOTHING_FACTOR * (intervalSpareShare - spareShare);
     if (nowNanos >= catchUpEndNanos) {

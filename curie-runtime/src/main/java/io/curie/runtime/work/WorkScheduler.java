@@ -147,7 +147,7 @@ public final class WorkScheduler {
    * Lets the running step pass {@code task} to {@code executor}, which runs it on another thread
    * and then {@code onResult} on this one. {@code workClass} pauses so that this time stays within
    * the same share of the store's reader threads. Other classes go on, because the task does not
-   * occupy the shard.
+   * occupy the shard. {@code onResult} does, and is charged like a step.
    */
   public <T> void runOffThread(
       WorkClass workClass,
@@ -174,7 +174,9 @@ public final class WorkScheduler {
               getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], READER_THREAD_COUNT)
                   - expectedPauseNanos;
 
+          long resultNanos = clock.getMonotonicNanos();
           onResult.accept(result);
+          chargeQueue(queue, resultNanos, clock.getMonotonicNanos() - resultNanos);
         });
   }
 
