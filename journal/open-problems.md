@@ -13,7 +13,6 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 ## Weak tests
 
 - The simulator requires a fault for `cursor_expired` only with 16 KiB of term history or more, which about 40% of its settings have. `curie check` excuses an expiry by any fault in the site.
-- `SlowStoreTest.writeBacklogFailsNoRequest` no longer requires its backlog to outlast the epoch check.
 - For a batch in a rollback's image, the simulator does not check the order of its history entries or the ids of its values. It [excuses](bugs/repeated-batch-keeps-removed-increment.md) its removed values only in records that the rejoin lists.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.

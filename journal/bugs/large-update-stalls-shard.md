@@ -26,11 +26,13 @@ One run each on 2 x 3 nodes with 256 MiB of heap, without the optimizing compile
 - **Gets of the same partition.** While the next entry waits for the worker, a get passes its confirmed barrier if the entries up to the read index are committed here, none names its key,
   and the key has no staged change. Its result is then the same before and after them. `UnappliedKeys` scans each entry once into a bitmap of key hashes; an entry of a catch-up
   blocks all keys. The leader's unapplied writes cannot simply count as unacknowledged, because a faster follower may have shown them.
-- **Still open.** The writes and queries of the update's own partition wait for its evaluation, so many concurrent ones still time out. A write's dot is its position among the
-  partition's writes, so none can overtake. That needs two entries: one that stores the request in the replicated state and locks its key, and a later one that takes the dot.
-  Snapshots, salvages and purges would all have to carry the stored request. And that alone would not do: the deltas, the history entry and the new record all contain the dot,
-  so an evaluation that precedes its dot must be stamped again afterward, in a time that does not depend on the record's size. Reserving the dots instead needs their number, which a rejection changes.
-  Answering a later write early fails for the same reason, because its version names its dot. The shard's thread still renders each response,
+- **Writes of the same partition.** A write's dot is its position among the partition's writes, and its deltas, history entry and record all contain it. So the leader evaluates it before the log, for a dot some way ahead (`LargeWriteQueue`).
+  Other writes take the dots before it, and ordinary writes to `_padding` take the rest. The log's format and meaning are unchanged: the plan is used only if the record, the dot and any sequences that it has read are equal when the entry is applied.
+  An evaluation of under 20 ms is discarded instead, so ordinary large documents cause no padding. A history entry names the other sites' sequences, so the leader delays admissions meanwhile, and tries twice.
+- **Rejected.** Stamping a result again needs the dot replaced in counter runs, tombstones and compressed history. One entry for all padding would break the estimates after a log gap, which count a dot for each lost entry.
+  Answering a later write early would acknowledge a predicted outcome.
+- **Still open.** Followers evaluate the write in the log, so their queries wait, and so do their gets of keys that later entries name. A leader recognizes a small write of a large record only if that was among the last 4,096 large ones that it has read or written,
+  because loading each record before its proposal would delay every write. A batch's writes, and a write whose plan was outdated twice, are evaluated in the log. The shard's thread still renders each response,
   merges a key that a request needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
-- **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. Throughput was not measured.
-- **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. The mutation `get-awaits-own-key` makes a get stale. `slowUpdateDelaysNoWriteOfAnotherKey` is expected to fail.
+- **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. A quick large write is evaluated twice by its leader, and a slow one adds at least 32 small writes. Throughput was not measured.
+- **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. The mutation `get-awaits-own-key` makes a get stale. `slowUpdateAfterARestartDelaysNoWriteOfAnotherKey` is expected to fail.

@@ -176,7 +176,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   private boolean mayHaveIndependentBarriers() {
-    return applier.isAwaitingComputation()
+    return (applier.isAwaitingComputation() || log.isStoreCongested())
         && !isDestroyed
         && getReadableIndex() >= 0
         && barriers.hasUnexaminedBatch(getAppliedIndex(), raft.getCommitIndex());

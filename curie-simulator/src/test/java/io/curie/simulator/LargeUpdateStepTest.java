@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Measures a step's work by its allocations, which unlike its time do not depend on the machine.
@@ -193,6 +194,29 @@ final class LargeUpdateStepTest {
 
     assertThat(responses).hasSize(100).hasOnlyElementsOfType(Response.Written.class);
     assertThat(sites.awaitTotalCount()).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leader does not know the size of a record that it has not read since its start",
+      withExceptions = AssertionError.class)
+  void slowUpdateAfterARestartDelaysNoWriteOfAnotherKey() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, Tuning.DEFAULT));
+    sites.update(0, "case", Update.builder().set("note", "x".repeat(300_000)));
+    sites.runSeconds(120);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::crash);
+    sites.cluster.startNodes();
+    sites.runSeconds(5);
+    sites.update(0, "other", Update.builder().set("status", "new"));
+    sites.cluster.getNodes(0).forEach(node -> node.setMinWorkerNanos(400_000_000));
+    sites.cluster.submit(0, new Request.DeleteRecord(Schema.TABLE, "case", null, null), _ -> {});
+    sites.runSeconds(0.1);
+    long startNanos = sites.cluster.getEvents().getNowNanos();
+
+    sites.update(0, "other", Update.builder().set("status", "open"));
+
+    assertThat(Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
   }
 
   @Test

@@ -13,9 +13,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SlowStoreTest {
-  /** This backlog ends during the check of epochs. That of the longer test outlasts it. */
+  /** With the usual syncs of 60 ms, the store ends this backlog during the check of epochs. */
   @Test
   void writeBacklogFailsNoRequest() {
+    verifyBacklog(1400, 2.8, Duration.ofMillis(80));
+  }
+
+  @Test
+  void writeBacklogFailsNoRequestInAnyRun() {
     int backlogCount = 0;
     for (int seed = 1; seed <= 20; seed++) {
       ScriptedCluster sites = createSlowSite(seed);
@@ -70,8 +75,25 @@ final class SlowStoreTest {
   }
 
   @Test
+  void getOfAnotherKeyDoesNotWaitForTheStore() {
+    for (int seed = 1; seed <= 5; seed++) {
+      ScriptedCluster sites = createSlowSite(seed);
+      scheduleWrites(sites, 4000, Duration.ofMillis(1));
+      sites.runSeconds(3);
+
+      List<Response> reads = new ArrayList<>();
+      for (int index = 0; index < 30; index++) {
+        sites.cluster.submit(0, new Request.Get(TABLE, "read", null), reads::add);
+      }
+      sites.runSeconds(0.15);
+
+      assertThat(reads).as("seed=%d", seed).hasSize(30).hasOnlyElementsOfType(Response.Found.class);
+    }
+  }
+
+  @Test
   void longerWriteBacklogFailsNoRequest() {
-    verifyBacklog(2000, 3.5);
+    verifyBacklog(2000, 3.5, Duration.ofMillis(60));
   }
 
   /** In most runs a follower is refilled, whose snapshot must not shrink the leader's buffers. */
@@ -155,10 +177,11 @@ final class SlowStoreTest {
    * Verifies one seed after another, until a run's backlog has outlasted the checks of reads and
    * epochs. The store is fast enough in some runs to end it sooner.
    */
-  private static void verifyBacklog(int writeCount, double secondsBeforeRead) {
+  private static void verifyBacklog(int writeCount, double secondsBeforeRead, Duration syncTime) {
     boolean hasBacklogLasted = false;
     for (int seed = 1; seed <= 20 && !hasBacklogLasted; seed++) {
       ScriptedCluster sites = createSlowSite(seed);
+      sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(syncTime.toNanos()));
       List<Response> responses = scheduleWrites(sites, writeCount);
       verifyReadsAndEpochs(sites, secondsBeforeRead);
       hasBacklogLasted = responses.size() < writeCount;

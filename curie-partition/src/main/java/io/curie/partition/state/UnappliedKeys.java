@@ -5,9 +5,9 @@ import io.curie.multiraft.UnappliedCommands;
 import java.util.BitSet;
 
 /**
- * The keys that a replica's committed entries name, while those wait behind a large change. A read
- * of any other key has the same result before and after them, unless a change to that key is staged
- * already.
+ * The keys that a replica's committed entries name, while those wait behind a large change or for a
+ * congested store. A read of any other key has the same result before and after them, unless a
+ * change to that key is staged already.
  */
 public final class UnappliedKeys {
   private static final int BUCKET_BITS = 16;

@@ -179,6 +179,52 @@ final class WorkSchedulerTest implements Clock {
   }
 
   @Test
+  void yieldsToALongQueueUntilThatProvesToBeTheRequestsOwn() {
+    runRequests(20, () -> 5);
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+    runRequests(1, () -> 90);
+
+    assertThat(runRequests(8, () -> 90)).isBetween(0.015, 0.025);
+    runRequests(3, () -> 90);
+    assertThat(runRequests(8, () -> 90)).isBetween(0.07, 0.11);
+  }
+
+  @Test
+  void slowDiskOfAnIdleShardLeavesTheLeastShare() {
+    submitEndlessWork(WorkClass.BACKUP);
+    Runnable handleInput =
+        () -> {
+          nowNanos += ROW_NANOS;
+          scheduler.recordIdleTime(ROW_NANOS / 2);
+          work.recordRequestDelay(nowNanos - 90 * MILLISECOND_NANOS);
+        };
+
+    assertThat(runLoop(8, handleInput)).isGreaterThan(0.07);
+  }
+
+  @Test
+  void resultOfAnotherThreadCountsTowardTheShare() {
+    runRequests(20, () -> 5);
+    submitEndlessResults();
+    runRequests(5, () -> 50);
+
+    assertThat(runRequests(10, () -> 50)).isBetween(0.07, 0.11);
+  }
+
+  private void submitEndlessResults() {
+    work.submitOffThread(
+        WorkClass.WRITE_BACK,
+        (task, onResult) -> scheduler.schedule(Duration.ZERO, () -> onResult.accept(task.get())),
+        () -> 20,
+        rowCount -> {
+          for (int count = 0; count < rowCount; count++) {
+            processRow(WorkClass.WRITE_BACK);
+          }
+          submitEndlessResults();
+        });
+  }
+
+  @Test
   void classesDivideTheTimeByWeightWhateverTheirStepCount() {
     submitEndlessWork(WorkClass.WRITE_BACK);
     runLoop(5, () -> nowNanos += 1000);
