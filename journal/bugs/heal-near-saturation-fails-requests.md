@@ -20,7 +20,7 @@
   Of each second, the joins took 45 ms, the spool of tags 38 ms, and the blocking reads of waiting requests up to 70 ms.
 - **Second fix,** in three parts:
   - With a small posting log, each spooled change was a row of its own. A chunk now has at least 512 bytes. Alone, that still failed from the tenth second on.
-  - While most requests wait over 60 ms on a shard without idle time, `SaturationLimit` halves the share down to 2%. After 10 s of an unbroken queue it gives up, so an overloaded site's work keeps its 10%. That left 1,226 failures, all around the admission.
+  - While most requests wait over 60 ms on a shard without idle time, `SaturationLimit` halves the share down to 2%. The later steps of clients' pages are exempt, and get that time. After 10 s of an unbroken queue it gives up, so an overloaded site's work keeps its 10%. That left 1,226 failures, all around the admission.
   - The sweep installed its merged leaves in the callback of another thread's task, which no share covered. `WorkScheduler` now charges those callbacks.
 - **Result:** at 90%, seeds 1 to 6 fail no request in 44 s, and are admitted after 26 to 38 s. The slowest request takes 326 ms. This was not measured on processes.
 - **Cost:** a heal is slower while it yields. At seed 2, the admission took 32 s instead of 24 s with the first part alone.

@@ -70,12 +70,17 @@ final class ShareController {
     this.idleClock = idleClock;
   }
 
-  /**
-   * Returns the share, between {@link #MIN_SHARE} and 1 unless a {@link SaturationLimit} applies.
-   */
+  /** Returns the share, between {@link #MIN_SHARE} and 1. */
   double getShare(long nowNanos) {
     finishInterval(nowNanos);
-    return saturation.limitShare(isProbing ? MIN_SHARE : share);
+    return isProbing ? MIN_SHARE : share;
+  }
+
+  /**
+   * Like {@link #getShare}, for the work that no request waits for; see {@link SaturationLimit}.
+   */
+  double getLimitedShare(long nowNanos) {
+    return saturation.limitShare(getShare(nowNanos));
   }
 
   void recordRequest(long nowNanos, long delayNanos) {

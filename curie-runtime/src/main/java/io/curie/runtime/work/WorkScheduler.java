@@ -53,6 +53,10 @@ public final class WorkScheduler {
     ClassQueue(WorkClass workClass) {
       this.workClass = workClass;
     }
+
+    boolean servesRequests() {
+      return workClass == WorkClass.LONG_REQUEST;
+    }
   }
 
   private final Clock clock;
@@ -65,6 +69,9 @@ public final class WorkScheduler {
 
   /** The time at which the share has covered all charged work. */
   private long resumeNanos;
+
+  /** Like {@link #resumeNanos}, for the classes that a {@link SaturationLimit} slows. */
+  private long limitedResumeNanos;
 
   private long sliceEndNanos;
   private boolean isSliceScheduled;
@@ -135,7 +142,7 @@ public final class WorkScheduler {
 
   /** Returns the fraction of the shard's time that background work may take now. */
   public double getShare() {
-    return controller.getShare(clock.getMonotonicNanos());
+    return controller.getLimitedShare(clock.getMonotonicNanos());
   }
 
   /** Charges the running step with {@code durationNanos} of work that it stands for. */
@@ -147,7 +154,7 @@ public final class WorkScheduler {
    * Lets the running step pass {@code task} to {@code executor}, which runs it on another thread
    * and then {@code onResult} on this one. {@code workClass} pauses so that this time stays within
    * the same share of the store's reader threads. Other classes go on, because the task does not
-   * occupy the shard. {@code onResult} does, and is charged like a step.
+   * occupy the shard. {@code onResult} does, and is charged like a step unless it serves a request.
    */
   public <T> void runOffThread(
       WorkClass workClass,
@@ -157,7 +164,7 @@ public final class WorkScheduler {
     ClassQueue queue = getQueue(workClass);
     long nowNanos = clock.getMonotonicNanos();
     // A pause after the result would let all queued steps start together, and finish together.
-    long expectedPauseNanos = getPauseNanos(nowNanos, queue.offThreadNanos, READER_THREAD_COUNT);
+    long expectedPauseNanos = getOffThreadPauseNanos(queue);
     queue.resumeNanos = nowNanos + expectedPauseNanos;
     long[] durationNanos = new long[1];
     executor.accept(
@@ -170,13 +177,13 @@ public final class WorkScheduler {
         result -> {
           queue.totalNanos += durationNanos[0];
           queue.offThreadNanos = durationNanos[0];
-          queue.resumeNanos +=
-              getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], READER_THREAD_COUNT)
-                  - expectedPauseNanos;
+          queue.resumeNanos += getOffThreadPauseNanos(queue) - expectedPauseNanos;
 
           long resultNanos = clock.getMonotonicNanos();
           onResult.accept(result);
-          chargeQueue(queue, resultNanos, clock.getMonotonicNanos() - resultNanos);
+          if (!queue.servesRequests()) {
+            chargeQueue(queue, resultNanos, clock.getMonotonicNanos() - resultNanos);
+          }
         });
   }
 
@@ -252,6 +259,7 @@ public final class WorkScheduler {
     for (ClassQueue queue : queues) {
       if (!queue.steps.isEmpty()
           && queue.resumeNanos <= nowNanos
+          && (queue.servesRequests() || limitedResumeNanos <= nowNanos)
           && (mayWrite || !queue.workClass.writesToStore)
           && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
         selected = queue;
@@ -262,16 +270,35 @@ public final class WorkScheduler {
 
   private void chargeQueue(ClassQueue queue, long startNanos, long durationNanos) {
     queue.totalNanos += durationNanos;
-    long pauseNanos = getPauseNanos(startNanos, durationNanos, 1);
+    double share = controller.getShare(startNanos);
+    double limitedShare = controller.getLimitedShare(startNanos);
+    if (limitedShare < share && !queue.servesRequests()) {
+      limitedResumeNanos = extendPause(limitedResumeNanos, startNanos, durationNanos, limitedShare);
+    }
     controller.recordWork(queue.workClass, startNanos, durationNanos);
     queue.virtualNanos =
         Math.max(queue.virtualNanos, virtualNanos) + 1 + durationNanos / queue.workClass.weight;
-    resumeNanos = Math.max(resumeNanos, startNanos - MAX_BURST_NANOS) + durationNanos + pauseNanos;
+    resumeNanos = extendPause(resumeNanos, startNanos, durationNanos, share);
+  }
+
+  private static long extendPause(
+      long endNanos, long startNanos, long durationNanos, double share) {
+    return Math.max(endNanos, startNanos - MAX_BURST_NANOS)
+        + durationNanos
+        + getPauseNanos(durationNanos, share);
+  }
+
+  private long getOffThreadPauseNanos(ClassQueue queue) {
+    long nowNanos = clock.getMonotonicNanos();
+    double share =
+        queue.servesRequests()
+            ? controller.getShare(nowNanos)
+            : controller.getLimitedShare(nowNanos);
+    return getPauseNanos(queue.offThreadNanos, Math.min(1, READER_THREAD_COUNT * share));
   }
 
   /** A very long step was probably paused, which must not stop the work ten times as long. */
-  private long getPauseNanos(long startNanos, long durationNanos, int threadCount) {
-    double share = Math.min(1, threadCount * controller.getShare(startNanos));
+  private static long getPauseNanos(long durationNanos, double share) {
     return (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
   }
 }

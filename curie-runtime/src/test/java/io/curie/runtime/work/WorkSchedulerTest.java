@@ -190,6 +190,18 @@ final class WorkSchedulerTest implements Clock {
   }
 
   @Test
+  void longRequestsGetTheTimeThatOtherWorkYields() {
+    runRequests(20, () -> 5);
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+    submitEndlessWork(WorkClass.LONG_REQUEST);
+    runRequests(1, () -> 90);
+
+    assertThat(runRequests(8, () -> 90)).isBetween(0.07, 0.11);
+    assertThat(workNanos.get(WorkClass.LONG_REQUEST))
+        .isGreaterThan(3 * workNanos.get(WorkClass.CATCH_UP_RECEIVE));
+  }
+
+  @Test
   void slowDiskOfAnIdleShardLeavesTheLeastShare() {
     submitEndlessWork(WorkClass.BACKUP);
     Runnable handleInput =
