@@ -31,7 +31,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 None of these has been reproduced with a control, and none has a test.
 
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
-- A request for a key with a large pending merge merges it on the shard's thread, and a queued large get can finish an admission's listing in one step.
+- A scan, query or batch merges a key with a large pending merge on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
@@ -99,8 +99,8 @@ Each counts as a bug until its cause is known.
 - A CPU quota [counts as congestion](bugs/call-windows-refuse-bulks.md). Before that fix, 48 clients of pages and scans on such nodes had 26 of 384 refused, and none in 0.3.0.
 - A read that times out in a call window is not moved to another replica, and a cancelled call that waits there is still sent. No overload by many small bulks has been tried.
 - A query with `fields` needs a reservation whenever the render budget is spent, so it may get `overloaded` sooner. 400 clients with pages of 1,000 got none.
-- A form, a `discard` or a refused `unset` still decodes the whole field, on the worker thread. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s.
-- The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
+- A form, a `discard` or a refused `unset` still decodes the whole field, on the worker thread. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s. Writes of other keys pass it, but the followers' queries wait.
+- The memory budget's shares fit in the heap, but its [overshoots and bounded guarantees](bugs/guarantees-exceed-heap.md) together do not.
 - A context grows by 39 characters for each restart of a site after which a counter was incremented, and by 51 for each imported edit. Floors are not pruned through a relay.
 
 ## Healing

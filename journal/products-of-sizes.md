@@ -113,9 +113,9 @@ test the target: the busy machine held its closed loop far below the capacity, s
 
 ## What remains
 
-- An update of 199,000 fields or 500,000 array elements is linear, and [another thread](bugs/large-update-stalls-shard.md) parses and evaluates it, but its partition waits.
+- An update of 199,000 fields or 500,000 array elements is linear, and [another thread](bugs/large-update-stalls-shard.md) parses and evaluates it, but its partition's queries wait.
   Inserting decoded members into a tree was 636 of its 1,535 profile samples; a sorted list takes 130 of 1,072 (one run each).
 - One write can make 1,024 postings of 1.3 KB in each of 64 indexes, if its key has 1 KB. That is 83 MB in one step, and was not tested.
-- Each share can be exceeded by one item, and each request has a guarantee. A response of control characters is six times as large in JSON.
+- Each share can be exceeded by one item, and each request has a guarantee, [up to a bound](bugs/guarantees-exceed-heap.md). A response of control characters is six times as large in JSON.
   So the heap's margin is measured, not proven.
 - A large message stops counting after 5 s without an acknowledgment, and the limit is per sending shard, not per receiver.

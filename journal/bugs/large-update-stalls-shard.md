@@ -29,10 +29,11 @@ One run each on 2 x 3 nodes with 256 MiB of heap, without the optimizing compile
 - **Writes of the same partition.** A write's dot is its position among the partition's writes, and its deltas, history entry and record all contain it. So the leader evaluates it before the log, for a dot some way ahead (`LargeWriteQueue`).
   Other writes take the dots before it, and ordinary writes to `_padding` take the rest. The log's format and meaning are unchanged: the plan is used only if the record, the dot and any sequences that it has read are equal when the entry is applied.
   An evaluation of under 20 ms is discarded instead, so ordinary large documents cause no padding. A history entry names the other sites' sequences, so the leader delays admissions meanwhile, and tries twice.
+- **Requests for a key with a large pending merge** merged it on the shard's thread. They now move it to the front of the admission, and wait for the worker: a get for up to 1 s, and a write until it is merged.
 - **Rejected.** Stamping a result again needs the dot replaced in counter runs, tombstones and compressed history. One entry for all padding would break the estimates after a log gap, which count a dot for each lost entry.
   Answering a later write early would acknowledge a predicted outcome.
 - **Still open.** Followers evaluate the write in the log, so their queries wait, and so do their gets of keys that later entries name. A leader recognizes a small write of a large record only if that was among the last 4,096 large ones that it has read or written,
   because loading each record before its proposal would delay every write. A batch's writes, and a write whose plan was outdated twice, are evaluated in the log. The shard's thread still renders each response,
-  merges a key that a request needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
+  merges a key that a scan, query or batch needs before its plan is ready, and applies the changes of a record that a catch-up has prepared.
 - **Cost.** A hand-off between threads for each large change, and up to 16 MiB or one plan of heap per shard. A large request that waits 10 s for the worker gets `overloaded`. A quick large write is evaluated twice by its leader, and a slow one adds at least 32 small writes. Throughput was not measured.
 - **Tests.** `LargeUpdateStepTest`, `ChangePlannerTest` and `WorkerTest`. Random simulations use the worker from 64 bytes to 4 KiB on. The mutation `get-awaits-own-key` makes a get stale. `slowUpdateAfterARestartDelaysNoWriteOfAnotherKey` is expected to fail.

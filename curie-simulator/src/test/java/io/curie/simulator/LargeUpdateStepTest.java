@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -56,6 +57,34 @@ final class LargeUpdateStepTest {
 
     assertThat(responses).hasSize(200).hasOnlyElementsOfType(Response.Found.class);
     assertThat(maxStepBytes).isLessThan(16 << 20);
+  }
+
+  @ParameterizedTest(name = "isWrite={0}")
+  @ValueSource(booleans = {false, true})
+  void requestForAKeyLeavesItsLargeMergeToTheWorker(boolean isWrite) {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
+    sites.update(1, "case", Update.builder().set("status", "open"));
+    sites.runSeconds(2);
+    sites.cluster.getNodes(1).forEach(node -> node.setMinWorkerNanos(900_000_000));
+    Map<String, Integer> members =
+        IntStream.range(0, 50_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1));
+    sites.update(0, "case", Update.builder().set("members", members));
+    sites.update(0, "marker", Update.builder().set("status", "open"));
+    while (sites.get(1, "marker") == null) {
+      sites.runSeconds(0.02);
+    }
+    Update update = Update.builder().set("status", "closed").build();
+    Request request =
+        isWrite
+            ? new Request.UpdateRecord(Schema.TABLE, "case", update, null)
+            : new Request.Get(Schema.TABLE, "case", List.of(FieldPath.parse("members.7")));
+    List<Response> responses = new ArrayList<>();
+    sites.cluster.submit(1, request, responses::add);
+
+    measureSteps(sites, responses, 1);
+
+    assertThat(responses).noneMatch(Response.Failure.class::isInstance);
+    assertThat(maxStepBytes).isLessThan(12 << 20);
   }
 
   @Test

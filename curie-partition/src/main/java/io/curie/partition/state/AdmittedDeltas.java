@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +206,20 @@ final class AdmittedDeltas {
       deltaCount += mergeLoaded(key);
     }
     return deltaCount;
+  }
+
+  /** Makes {@code key} the next of {@link #merge} if its deltas satisfy {@code condition}. */
+  boolean tryPrioritizeKey(RecordKey key, Predicate<List<Delta>> condition) {
+    if (!contains(key)) {
+      return false;
+    }
+    loadKey(key);
+    List<Delta> deltas = deltasByKey.get(key);
+    boolean isSatisfied = deltas != null && condition.test(deltas);
+    if (isSatisfied) {
+      deltasByKey.putFirst(key, deltas);
+    }
+    return isSatisfied;
   }
 
   void mergeKey(RecordKey key) {

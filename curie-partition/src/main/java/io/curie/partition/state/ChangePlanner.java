@@ -13,6 +13,7 @@ import io.curie.runtime.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +212,7 @@ final class ChangePlanner {
     int cachedBytes = records.getCachedBytes(partition, key);
     if (cachedBytes >= 0
         && !pool.isLarge(cachedBytes)
-        && !isLargeMerge(CrdtRecord.EMPTY, deltas, pool)) {
+        && !isLargeMerge(CrdtRecord.EMPTY, deltas, pool::isLarge)) {
       mergeSlot.clear();
       return true;
     }
@@ -221,7 +222,7 @@ final class ChangePlanner {
       return false;
     }
     CrdtRecord before = records.getForUpdate(partition, key);
-    if (!isLargeMerge(before, deltas, pool)) {
+    if (!isLargeMerge(before, deltas, pool::isLarge)) {
       mergeSlot.setPlan(id, new MergePlan(before, deltas, null));
       return true;
     }
@@ -254,6 +255,15 @@ final class ChangePlanner {
     return --pendingCount[0] == 0;
   }
 
+  /** Returns whether merging {@code deltas} would stall the shard. It reads no small record. */
+  boolean needsWorker(RecordKey key, List<Delta> deltas) {
+    CrdtRecord before =
+        records.estimateLargeBytes(key) > 0
+            ? records.getForUpdate(partition, key)
+            : CrdtRecord.EMPTY;
+    return isLargeMerge(before, deltas, sizeBytes -> sizeBytes >= Worker.LARGE_INPUT_BYTES);
+  }
+
   /** Must precede each merge. A read may merge any key while another one is being planned. */
   @Nullable MergePlan takeMergePlan(RecordKey key, List<Delta> deltas) {
     return Objects.equals(key, mergeKey) ? mergeSlot.takePlan(new MergeId(deltas)) : null;
@@ -278,12 +288,13 @@ final class ChangePlanner {
             && pool.isLarge(ChangeCost.estimateBytes(before, mutation, evaluator.dot().actor()));
   }
 
-  private static boolean isLargeMerge(CrdtRecord before, List<Delta> deltas, PlanPool pool) {
-    boolean isRecordLarge = pool.isLarge(before.getSizeBytes());
+  private static boolean isLargeMerge(
+      CrdtRecord before, List<Delta> deltas, LongPredicate isLarge) {
+    boolean isRecordLarge = isLarge.test(before.getSizeBytes());
     long sizeBytes = 0;
     for (Delta delta : deltas) {
       sizeBytes += isRecordLarge ? ChangeCost.estimateBytes(before, delta) : delta.estimateSize();
-      if (pool.isLarge(sizeBytes)) {
+      if (isLarge.test(sizeBytes)) {
         return true;
       }
     }

@@ -229,6 +229,10 @@ public final class PartitionState implements PartitionView {
 
   /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
   public boolean mayOvertake(byte[] command) {
+    if (Command.Write.isEncodedIn(command)
+        && prioritizeLargeMerge(Command.Write.readKey(command))) {
+      return false;
+    }
     return mayMergeInAnyOrder()
         && !isBetweenEpochs()
         && !rows.hasUnfinishedStep()
@@ -241,6 +245,15 @@ public final class PartitionState implements PartitionView {
                   !isVersion1 && !needsAdvance(next);
               default -> false;
             });
+  }
+
+  /**
+   * Returns whether {@code key} has admitted changes that its reader should leave to the worker.
+   * They are then the next that {@link #continueCommand} merges.
+   */
+  public boolean prioritizeLargeMerge(RecordKey key) {
+    return mayMergeInAnyOrder()
+        && admittedDeltas.tryPrioritizeKey(key, keyDeltas -> planner.needsWorker(key, keyDeltas));
   }
 
   /** Returns the record with all admitted changes, which it merges if necessary. */

@@ -105,12 +105,12 @@ public record MemoryBudget(long heapBytes) {
 
   /** Bounds the replies that a gateway holds while it waits for more, by read. */
   public MemoryLimit getGatewayReadLimit() {
-    return MemoryLimit.of(getMaxResponseBytes(), 2 * SMALL_BYTES).withCappedCharges();
+    return MemoryLimit.of(getMaxResponseBytes(), 2 * SMALL_BYTES).withCappedTotal();
   }
 
   /** Bounds the hits and groups that a replica holds between steps, by read. */
   public MemoryLimit getIndexReadLimit() {
-    return MemoryLimit.of(getMaxResponseBytes() / 2, 2 * SMALL_BYTES).withCappedCharges();
+    return MemoryLimit.of(getMaxResponseBytes() / 2, 2 * SMALL_BYTES).withCappedTotal();
   }
 
   /** Returns what a replica's scans and other reads in several steps may reserve for records. */

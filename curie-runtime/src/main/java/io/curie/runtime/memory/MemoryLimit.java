@@ -7,15 +7,21 @@ package io.curie.runtime.memory;
  * @param guaranteedBytes what each account may hold regardless of the others
  * @param maxAccountBytes the size from which an account may add nothing
  * @param maxChargeBytes the most that one account counts toward the total
+ * @param maxTotalBytes the total from which the guarantees end, for accounts of unbounded number
  */
 public record MemoryLimit(
-    long capacityBytes, long guaranteedBytes, long maxAccountBytes, long maxChargeBytes) {
+    long capacityBytes,
+    long guaranteedBytes,
+    long maxAccountBytes,
+    long maxChargeBytes,
+    long maxTotalBytes) {
   public static MemoryLimit of(long capacityBytes, long guaranteedBytes) {
-    return new MemoryLimit(capacityBytes, guaranteedBytes, Long.MAX_VALUE, Long.MAX_VALUE);
+    return new MemoryLimit(
+        capacityBytes, guaranteedBytes, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   MemoryLimit withMaxAccountBytes(long maxBytes) {
-    return new MemoryLimit(capacityBytes, guaranteedBytes, maxBytes, maxChargeBytes);
+    return new MemoryLimit(capacityBytes, guaranteedBytes, maxBytes, maxChargeBytes, maxTotalBytes);
   }
 
   /**
@@ -24,14 +30,31 @@ public record MemoryLimit(
    */
   MemoryLimit withCappedCharges() {
     return new MemoryLimit(
-        capacityBytes, guaranteedBytes, maxAccountBytes, Math.ceilDiv(capacityBytes, 2));
+        capacityBytes,
+        guaranteedBytes,
+        maxAccountBytes,
+        Math.ceilDiv(capacityBytes, 2),
+        maxTotalBytes);
+  }
+
+  /**
+   * Like {@link #withCappedCharges}, and also bounds the sum of the guarantees. Large accounts are
+   * charged at most half of that bound, so they alone never end the guarantees.
+   */
+  MemoryLimit withCappedTotal() {
+    return new MemoryLimit(
+        capacityBytes,
+        guaranteedBytes,
+        maxAccountBytes,
+        withCappedCharges().maxChargeBytes,
+        3 * capacityBytes);
   }
 
   /**
    * Returns whether an account may add {@code byteCount} while all are charged {@code totalBytes}.
    */
   public boolean admits(long accountBytes, long totalBytes, long byteCount) {
-    return accountBytes + byteCount <= guaranteedBytes
+    return (accountBytes + byteCount <= guaranteedBytes && totalBytes < maxTotalBytes)
         || (accountBytes < maxAccountBytes
             && (totalBytes < capacityBytes || accountBytes >= maxChargeBytes));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.memory.MemoryPool.Account;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,22 @@ final class MemoryBudgetTest {
 
       assertThat(storageBytes + requestBytes).isLessThan(heapBytes);
     }
+  }
+
+  @Test
+  void smallReadsTogetherHoldAQuarterOfASmallHeapAtMost() {
+    var memory = new MemoryBudget(256 << 20);
+    long heldBytes = 0;
+
+    for (MemoryLimit limit : List.of(memory.getGatewayReadLimit(), memory.getIndexReadLimit())) {
+      var pool = new MemoryPool(limit);
+      for (int count = 0; count < 16_384; count++) {
+        heldBytes +=
+            pool.openAccount().tryAdd(limit.guaranteedBytes()) ? limit.guaranteedBytes() : 0;
+      }
+    }
+
+    assertThat(heldBytes).isBetween(memory.heapBytes() / 8, memory.heapBytes() / 4);
   }
 
   @Test

@@ -25,6 +25,10 @@ public final class LoadShedder {
   private int count;
   private int readCount;
   private long bytes;
+
+  /** The part of {@link #bytes} that is in requests within the guarantee of the memory's limit. */
+  private long smallBytes;
+
   private int countLimit = MAX_COUNT_LIMIT;
   private long intervalEndNanos;
   private long leastLatencyNanos = Long.MAX_VALUE;
@@ -38,12 +42,14 @@ public final class LoadShedder {
   public boolean tryAcquire(long requestBytes, boolean isWrite) {
     boolean isGuaranteed = !isWrite && readCount < GUARANTEED_READ_COUNT;
     if (count >= (isGuaranteed ? MAX_COUNT_LIMIT : countLimit)
-        || !memoryLimit.admits(0, bytes, requestBytes)) {
+        || !memoryLimit.admits(0, bytes, requestBytes)
+        || smallBytes >= 2 * memoryLimit.capacityBytes()) {
       return false;
     }
     count++;
     readCount += isWrite ? 0 : 1;
     bytes += requestBytes;
+    smallBytes += requestBytes <= memoryLimit.guaranteedBytes() ? requestBytes : 0;
     return true;
   }
 
@@ -60,6 +66,7 @@ public final class LoadShedder {
     readCount -= isWrite ? 0 : 1;
     count--;
     bytes -= requestBytes;
+    smallBytes -= requestBytes <= memoryLimit.guaranteedBytes() ? requestBytes : 0;
   }
 
   /** Notes a write whose latency shows no overload, because its leader bounds the queue itself. */

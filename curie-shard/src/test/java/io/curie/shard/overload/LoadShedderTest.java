@@ -2,6 +2,7 @@ package io.curie.shard.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.memory.MemoryLimit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -38,6 +39,22 @@ final class LoadShedderTest {
       admission.release(1, isWrite);
     }
     return count;
+  }
+
+  @Test
+  void smallRequestsTogetherHoldASixthOfASmallHeapAtMost() {
+    var memory = new MemoryBudget(256 << 20);
+    var smallHeapShedder = new LoadShedder(memory.getRequestLimit());
+    long requestBytes = memory.getRequestLimit().guaranteedBytes();
+    long heldBytes = 0;
+
+    while (smallHeapShedder.tryAcquire(requestBytes, /* isWrite= */ true)) {
+      heldBytes += requestBytes;
+    }
+
+    assertThat(heldBytes).isBetween(memory.heapBytes() / 8, memory.heapBytes() / 6);
+    smallHeapShedder.release(requestBytes, /* isWrite= */ true);
+    assertThat(smallHeapShedder.tryAcquire(requestBytes, /* isWrite= */ true)).isTrue();
   }
 
   @Test
