@@ -52,6 +52,11 @@ public interface Group<R> {
    */
   boolean hasLogCapacity(long entryBytes);
 
+  /**
+   * Counts {@code byteCount} of entries that are not proposed yet as unapplied ones of the shard.
+   */
+  void setDeferredBytes(long byteCount);
+
   /** Returns false until the first snapshot of an empty replica, and during each installation. */
   boolean hasState();
 

@@ -58,6 +58,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   private long lostLeadershipCount;
   private boolean isDestroyed;
+  private long deferredBytes;
   private boolean hasDetachedUpdates;
 
   /** Creates a replica. {@code changeListener} is told when a caller has given it work. */
@@ -347,7 +348,12 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   long getUnappliedBytes() {
     RaftLog raftLog = raft.getLog();
-    return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());
+    return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex()) + deferredBytes;
+  }
+
+  @Override
+  public void setDeferredBytes(long byteCount) {
+    deferredBytes = byteCount;
   }
 
   @Override

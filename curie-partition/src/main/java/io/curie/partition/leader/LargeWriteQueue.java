@@ -104,10 +104,6 @@ final class LargeWriteQueue {
     this.onPlanned = onPlanned;
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
-  }
-
   /** Returns whether another write may be proposed, without taking the dot of a plan. */
   boolean mayPrecede() {
     DeferredWrite first = writes.peek();
@@ -141,6 +137,7 @@ final class LargeWriteQueue {
     writes.add(new DeferredWrite(checked, key, group.getLastIndex()));
     keys.add(key);
     sizeBytes += checked.entry().length;
+    group.setDeferredBytes(sizeBytes);
     return true;
   }
 
@@ -270,6 +267,7 @@ final class LargeWriteQueue {
     writes.remove(write);
     keys.remove(write.key);
     sizeBytes -= write.checked.entry().length;
+    group.setDeferredBytes(sizeBytes);
     return write;
   }
 

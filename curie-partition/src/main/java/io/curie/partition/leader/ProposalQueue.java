@@ -135,7 +135,7 @@ final class ProposalQueue {
   /** Adds a write for which the leader's latest epoch is known to be current. */
   void addCheckedWrite(PendingWrite write) {
     byte[] entry = write.command().toLogEntry(clock.getWallMillis(), clock.getLatestMillis());
-    if (!group.hasLogCapacity(checkedBytes + largeWrites.getSizeBytes() + entry.length)) {
+    if (!group.hasLogCapacity(checkedBytes + entry.length)) {
       refuseAsOverloaded(write);
       return;
     }
