@@ -234,7 +234,8 @@ public final class Catalog {
 
   /** Returns whether a name that this catalog lacks may be that of a dropped table. */
   public boolean omitsDroppedTables() {
-    return omitsDroppedTables;
+    // A copy that an earlier release has stored lists them instead.
+    return omitsDroppedTables || !droppedTables.isEmpty();
   }
 
   /**
