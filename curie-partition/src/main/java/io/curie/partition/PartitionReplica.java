@@ -53,9 +53,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   /** Idempotency records outlive one rotation period. */
   private static final long IDEMPOTENCY_PERIOD_NANOS = Duration.ofSeconds(630).toNanos();
 
-  private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(10);
-  private static final int MAX_MERGE_POLL_COUNT = 100;
-
   private final ShardServices services;
   private final PlanPool plans;
   private final Group<Optional<ApplyResult>> group;
@@ -470,36 +467,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
     Consumer<Freshness> onReadable =
-        measureDelay(
-            freshness -> {
-              if (freshness == Freshness.CURRENT) {
-                awaitLargeMerge(key, MAX_MERGE_POLL_COUNT, callback);
-              } else {
-                callback.accept(false);
-              }
-            });
+        measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT));
     services.records().load(partition, List.of(key), () -> readGate.awaitKey(key, onReadable));
-  }
-
-  /** After the last poll the read merges the key itself, so that a busy worker fails no read. */
-  private void awaitLargeMerge(RecordKey key, int pollCount, Consumer<Boolean> callback) {
-    if (pollCount == 0 || !state.prioritizeLargeMerge(key)) {
-      callback.accept(true);
-      return;
-    }
-    PartitionState owner = state;
-    services
-        .environment()
-        .scheduler()
-        .schedule(
-            MERGE_POLL_INTERVAL,
-            () -> {
-              if (isIntact() && owner.equals(state)) {
-                awaitLargeMerge(key, pollCount - 1, callback);
-              } else {
-                callback.accept(false);
-              }
-            });
   }
 
   @Override

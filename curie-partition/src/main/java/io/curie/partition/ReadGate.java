@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadGate {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int MAX_MERGE_POLL_COUNT = 100;
   private static final int MAX_REPLAYED_LAG_ENTRY_COUNT = 16;
 
   private final ShardServices services;
@@ -55,9 +57,31 @@ final class ReadGate {
       callback.accept(Freshness.UNREADABLE);
       return;
     }
-    var read = new Read(key, Partition.CURRENT_EPOCH, callback);
+    var read =
+        new Read(
+            key,
+            Partition.CURRENT_EPOCH,
+            result -> awaitLargeMerge(key, result, MAX_MERGE_POLL_COUNT, callback));
     group.awaitReadBarrier(read);
     read.prefetchEpoch();
+  }
+
+  /** After the last poll the read merges the key itself, so that a busy worker fails no read. */
+  private void awaitLargeMerge(
+      RecordKey key, Freshness result, int pollCount, Consumer<Freshness> callback) {
+    boolean isLost = isClosed || !group.hasState();
+    if (isLost
+        || result != Freshness.CURRENT
+        || pollCount == 0
+        || !state.prioritizeLargeMerge(key)) {
+      callback.accept(isLost ? Freshness.UNREADABLE : result);
+    } else {
+      services
+          .environment()
+          .scheduler()
+          .schedule(
+              MERGE_POLL_INTERVAL, () -> awaitLargeMerge(key, result, pollCount - 1, callback));
+    }
   }
 
   /** See {@link Partition#pollEpoch}. */

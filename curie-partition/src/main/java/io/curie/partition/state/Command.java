@@ -25,6 +25,7 @@ import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.work.WorkClass;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a partition's Raft log: a tag byte, then the components in order. */
@@ -271,6 +272,16 @@ public sealed interface Command {
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;
     };
+  }
+
+  /** Returns whether the encoded command, which is no {@link Write}, needs no merged admission. */
+  static boolean mayOvertakeAdmission(byte[] bytes, Predicate<Epoch> needsAdvance) {
+    return StageDeltas.isEncodedIn(bytes)
+        || switch (fromBytes(bytes)) {
+          case StartBranch _, Batch _, PruneBacklog _, MarkFeed _ -> true;
+          case Advance(Epoch next, boolean isVersion1) -> !isVersion1 && !needsAdvance.test(next);
+          default -> false;
+        };
   }
 
   static Command fromBytes(byte[] bytes) {

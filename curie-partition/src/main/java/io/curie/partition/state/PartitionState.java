@@ -229,28 +229,15 @@ public final class PartitionState implements PartitionView {
 
   /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
   public boolean mayOvertake(byte[] command) {
-    if (Command.Write.isEncodedIn(command)
-        && prioritizeLargeMerge(Command.Write.readKey(command))) {
-      return false;
-    }
     return mayMergeInAnyOrder()
         && !isBetweenEpochs()
         && !rows.hasUnfinishedStep()
         && (Command.Write.isEncodedIn(command)
-            || Command.StageDeltas.isEncodedIn(command)
-            || switch (Command.fromBytes(command)) {
-              case Command.StartBranch _, Command.Batch _ -> true;
-              case Command.PruneBacklog _, Command.MarkFeed _ -> true;
-              case Command.Advance(Epoch next, boolean isVersion1) ->
-                  !isVersion1 && !needsAdvance(next);
-              default -> false;
-            });
+            ? !prioritizeLargeMerge(Command.Write.readKey(command))
+            : Command.mayOvertakeAdmission(command, this::needsAdvance));
   }
 
-  /**
-   * Returns whether {@code key} has admitted changes that its reader should leave to the worker.
-   * They are then the next that {@link #continueCommand} merges.
-   */
+  @Override
   public boolean prioritizeLargeMerge(RecordKey key) {
     return mayMergeInAnyOrder()
         && admittedDeltas.tryPrioritizeKey(key, keyDeltas -> planner.needsWorker(key, keyDeltas));

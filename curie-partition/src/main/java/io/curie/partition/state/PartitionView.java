@@ -29,6 +29,12 @@ public interface PartitionView {
    */
   boolean mayMergeInAnyOrder();
 
+  /**
+   * Returns whether {@code key} has admitted changes that its reader should leave to the worker.
+   * They are then merged next, which changes no result.
+   */
+  boolean prioritizeLargeMerge(RecordKey key);
+
   DeltaLogView getDeltas();
 
   StagedRowsView getRows();
