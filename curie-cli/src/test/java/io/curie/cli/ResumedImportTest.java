@@ -1,18 +1,23 @@
 package io.curie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.cli.transfer.ColumnOptions;
+import io.curie.cli.transfer.Exporter;
 import io.curie.cli.transfer.Format;
 import io.curie.cli.transfer.ImportOptions;
 import io.curie.cli.transfer.Importer;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
+import io.curie.client.Table;
 import io.curie.protocol.Update;
 import io.curie.support.Polling;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +29,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import ends only for a cause that affects all rows, and its resume loses none of them. */
 @Timeout(300)
@@ -86,15 +90,55 @@ final class ResumedImportTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a regional token cannot tell another region's change from a deletion",
-      withExceptions = AssertionError.class)
   void resumeWithARegionalTokenIgnoresOtherRegions() throws IOException {
     createTable("busy");
     String command = interruptRegionalImport("busy");
     client.getTable("busy").update("other", Update.builder().set("region", "east").build());
 
     assertThat(execute(command).output()).contains(" 0 rejected");
+  }
+
+  @Test
+  void resumeWithARegionalTokenRevivesNoDeletedRecord() throws IOException {
+    createTable("deleted");
+    String command = interruptRegionalImport("deleted");
+    Table table = client.getTable("deleted");
+    table.update("other", Update.builder().set("region", "east").build());
+    table.update("k2999", Update.builder().set("region", "north").overwrite(true).build());
+    execute("delete deleted k2999 --overwrite").assertSuccess();
+
+    assertThat(execute(command).output()).contains(" 1 rejected");
+    assertThat(table.get("k2999")).isEmpty();
+  }
+
+  @Test
+  void secondImportOfAFileIsRefusedWhileTheFirstRuns() throws IOException {
+    createTable("locked");
+    Path file = writeFile("locked", formatRows("k", 1, "north"));
+    try (var channel = FileChannel.open(Path.of(file + ".checkpoint.lock"), CREATE, WRITE);
+        var _ = channel.lock()) {
+      execute("import locked " + file).assertFailure(2, "another import is using");
+    }
+    execute("import locked " + file).assertSuccess();
+  }
+
+  @Test
+  void exportStartsOverWithAnotherRestriction() throws IOException {
+    createTable("mixed");
+    String rows = formatRows("n", 3000, "north") + formatRows("e", 3000, "east");
+    execute("import mixed " + writeFile("mixed", rows)).assertSuccess();
+    Path file = directory.resolve("mixed.jsonl");
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    String token = Files.readString(createToken("mixed", "read")).strip();
+    try (CurieClient regional = CurieClient.builder(url).token(token).build()) {
+      var exporter = new Exporter(regional, "mixed", null, Format.JSONL, createFailingProgress());
+      assertThatThrownBy(() -> exporter.exportToFile(file))
+          .isInstanceOf(CancellationException.class);
+    }
+
+    execute("export mixed " + file).assertSuccess();
+
+    assertThat(Files.readAllLines(file).size()).isEqualTo(6000);
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.curie.protocol;
 
 import io.curie.protocol.Request.EraseRecord;
 import io.curie.protocol.Request.RecordWrite;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,5 +45,22 @@ final class BulkRules {
             .withOperationIndex(index);
       }
     }
+  }
+
+  /** Returns a copy of the valid {@code imports} of a preview. */
+  static List<Request.ImportRecord> copyImports(String table, List<Request.ImportRecord> imports) {
+    Limits.checkTableName(table);
+    Limits.checkItemCount("import count", imports.size());
+    if (!imports.stream().allMatch(each -> each.table().equals(table))) {
+      throw CurieException.invalidRequest("imports must be in the preview's table");
+    }
+    return List.copyOf(imports);
+  }
+
+  static Request.RecordWrite selectHomeOperation(
+      List<Request.RecordWrite> operations, boolean isAtomic) {
+    return isAtomic
+        ? Collections.min(operations, Comparator.comparing(Request.RecordWrite::key))
+        : operations.get(0);
   }
 }

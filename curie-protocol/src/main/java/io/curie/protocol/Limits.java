@@ -190,4 +190,10 @@ public final class Limits {
           "group_by must name at most " + MAX_GROUPING_COUNT + " fields, each once");
     }
   }
+
+  static void checkWaitTime(long waitMillis) {
+    if (waitMillis < 0 || waitMillis > MAX_WAIT_MILLIS) {
+      throw CurieException.invalidRequest("wait_s must be between 0 and " + MAX_WAIT_MILLIS / 1000);
+    }
+  }
 }

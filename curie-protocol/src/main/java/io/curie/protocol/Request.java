@@ -4,8 +4,6 @@ import io.curie.protocol.Encoded.InTag;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Encoded.With;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -219,6 +217,7 @@ public sealed interface Request
   }
 
   /** Applies a row of an import. {@code context} is that of the read that exported the row. */
+  @Encoded
   @Tag(40)
   record ImportRecord(
       String table,
@@ -247,15 +246,27 @@ public sealed interface Request
   }
 
   /** Returns {@link Response.ImportPreviews}, as if {@code imports} were applied in order. */
-  @Tag(41)
-  record PreviewImports(String table, List<ImportRecord> imports) implements TableRequest {
+  @Tag({41, 42})
+  record PreviewImports(String table, List<ImportRecord> imports, byte[] feedCursor)
+      implements TableRequest {
+    public PreviewImports(String table, List<ImportRecord> imports) {
+      this(table, imports, new byte[0]);
+    }
+
     public PreviewImports {
-      Limits.checkTableName(table);
-      Limits.checkItemCount("import count", imports.size());
-      imports = List.copyOf(imports);
-      if (!imports.stream().allMatch(each -> each.table().equals(table))) {
-        throw CurieException.invalidRequest("imports must be in the preview's table");
-      }
+      imports = BulkRules.copyImports(table, imports);
+    }
+
+    int getTag() {
+      return feedCursor.length == 0 ? 41 : 42;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      RequestLayouts.encodePreviewImports(this, writer);
+    }
+
+    static PreviewImports decodeFields(ByteReader reader, int tag) {
+      return RequestLayouts.decodePreviewImports(reader, /* hasCursor= */ tag == 42);
     }
   }
 
@@ -301,9 +312,7 @@ public sealed interface Request
      * the smallest key, so that a reordered retry finds the outcome of the first attempt.
      */
     public RecordWrite getHomeOperation() {
-      return isAtomic
-          ? Collections.min(operations, Comparator.comparing(RecordWrite::key))
-          : operations.get(0);
+      return BulkRules.selectHomeOperation(operations, isAtomic);
     }
 
     /** Returns whether the operations are erasures. */
@@ -427,10 +436,7 @@ public sealed interface Request
       Limits.checkProjection(options.fields());
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
-      if (waitMillis < 0 || waitMillis > Limits.MAX_WAIT_MILLIS) {
-        throw CurieException.invalidRequest(
-            "wait_s must be between 0 and " + Limits.MAX_WAIT_MILLIS / 1000);
-      }
+      Limits.checkWaitTime(waitMillis);
       this.table = table;
       this.limit = limit;
       this.cursor = cursor;
@@ -656,7 +662,6 @@ public sealed interface Request
   /** An administrative operation, such as {@code status}. Only a restore has a payload. */
   @Tag({20, 70})
   record Admin(String operation, Value arguments, byte[] payload) implements Request {
-
     public Admin(String operation, Value arguments) {
       this(operation, arguments, new byte[0]);
     }
@@ -674,15 +679,11 @@ public sealed interface Request
     }
 
     void encodeFields(ByteWriter writer) {
-      arguments.encode(writer.writeString(operation));
-      if (payload.length > 0) {
-        writer.writeBytes(payload);
-      }
+      RequestLayouts.encodeAdmin(this, writer);
     }
 
     static Admin decodeFields(ByteReader reader, int tag) {
-      return new Admin(
-          reader.readString(), Value.decode(reader), tag == 20 ? new byte[0] : reader.readBytes());
+      return RequestLayouts.decodeAdmin(reader, /* hasPayload= */ tag == 70);
     }
 
     /** Returns null for an unknown name, which a client may still send to a newer server. */

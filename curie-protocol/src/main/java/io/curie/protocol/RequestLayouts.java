@@ -176,4 +176,32 @@ final class RequestLayouts {
       throw new MalformedDataException(wrapperName + " holds another wrapper");
     }
   }
+
+  static void encodePreviewImports(Request.PreviewImports request, ByteWriter writer) {
+    writer
+        .writeString(request.table())
+        .writeList(request.imports(), RequestImportRecordCodec::encode);
+    if (request.feedCursor().length > 0) {
+      writer.writeBytes(request.feedCursor());
+    }
+  }
+
+  static Request.PreviewImports decodePreviewImports(ByteReader reader, boolean hasCursor) {
+    return new Request.PreviewImports(
+        reader.readString(),
+        reader.readList(RequestImportRecordCodec::decode),
+        hasCursor ? reader.readBytes() : new byte[0]);
+  }
+
+  static void encodeAdmin(Request.Admin request, ByteWriter writer) {
+    request.arguments().encode(writer.writeString(request.operation()));
+    if (request.payload().length > 0) {
+      writer.writeBytes(request.payload());
+    }
+  }
+
+  static Request.Admin decodeAdmin(ByteReader reader, boolean hasPayload) {
+    return new Request.Admin(
+        reader.readString(), Value.decode(reader), hasPayload ? reader.readBytes() : new byte[0]);
+  }
 }

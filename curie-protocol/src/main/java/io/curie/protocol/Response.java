@@ -88,9 +88,34 @@ public sealed interface Response
   @Tag(6)
   record Records(List<@Nullable RecordData> records) implements Response {}
 
-  /** One element for each import, in order. */
-  @Tag(40)
-  record ImportPreviews(List<ImportPreview> previews) implements Response {}
+  /**
+   * One element for each import, in order.
+   *
+   * @param aliases of the keys in the request's {@code feedCursor}, if it has any; "" for a failure
+   */
+  @Tag({40, 41})
+  record ImportPreviews(List<ImportPreview> previews, List<String> aliases) implements Response {
+    public ImportPreviews(List<ImportPreview> previews) {
+      this(previews, List.of());
+    }
+
+    int getTag() {
+      return aliases.isEmpty() ? 40 : 41;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      writer.writeList(previews, ImportPreviewCodec::encode);
+      if (!aliases.isEmpty()) {
+        writer.writeList(aliases, (alias, output) -> output.writeString(alias));
+      }
+    }
+
+    static ImportPreviews decodeFields(ByteReader reader, int tag) {
+      return new ImportPreviews(
+          reader.readList(ImportPreviewCodec::decode),
+          tag == 40 ? List.of() : reader.readList(ByteReader::readString));
+    }
+  }
 
   /** A page of a scan. */
   @Tag(7)

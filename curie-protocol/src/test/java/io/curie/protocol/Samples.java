@@ -52,6 +52,7 @@ final class Samples {
         new Request.PutTable("cases", null, null, 30),
         new Request.MultiGet("cases", List.of("a", "b"), FIELDS),
         createImport(),
+        new Request.PreviewImports("cases", List.of(createImport()), OPAQUE),
         new Request.PreviewImports("cases", List.of(createImport())),
         new Request.Scan("cases", 10, OPAQUE, List.of()),
         new Request.ListConflicts("cases", 10, null),
@@ -132,6 +133,7 @@ final class Samples {
                 new Response.TableInfo("a", true),
                 new Response.TableInfo("b", true, Map.of(), 30))),
         new Response.Records(Arrays.asList(record, null)),
+        new Response.ImportPreviews(List.of(), List.of("_alias-a", "")),
         new Response.ImportPreviews(
             List.of(
                 new ImportPreview(

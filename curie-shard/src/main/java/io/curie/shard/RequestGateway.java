@@ -16,6 +16,7 @@ import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
 import io.curie.shard.access.AccessPolicy;
+import io.curie.shard.access.FeedAliases;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.overload.RequestSize;
@@ -258,6 +259,14 @@ final class RequestGateway {
       controlHandler.accept(addIdempotencyKey(admin, request), origin);
     } else if (operation instanceof Request.GetTopology) {
       origin.accept(siteClient.selector().getTopology());
+    } else if (operation instanceof Request.PreviewImports preview
+        && preview.feedCursor().length > 0) {
+      Tokens encryptingTokens = tokens.withEncryption(ClientCallback.getRestriction(origin));
+      dispatcher.dispatch(
+          request,
+          origin.withResponder(
+              (_, response) ->
+                  origin.accept(FeedAliases.addAliases(encryptingTokens, preview, response))));
     } else {
       dispatcher.dispatch(request, origin);
     }

@@ -19,10 +19,13 @@ import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
+import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -36,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -203,6 +207,31 @@ final class RestrictedAccessTest {
                 new Request.Admin(AdminOperation.VERIFY, Value.from(Map.of()))))
         .allSatisfy(
             request -> assertThat(findError(CLERK, request)).isEqualTo(ErrorCode.FORBIDDEN));
+  }
+
+  @Test
+  void previewGivesAliasesOnlyForWritableKeysOfTheCursorsTable() {
+    sites.update(0, "own", createCase("north"));
+    sites.update(0, "foreign", createCase("south"));
+    sites.cluster.call(0, new Request.PutTable("other", false));
+    var page = (Response.ChangePage) call(NORTH, new Request.ReadChanges(TABLE, 100, null, 0));
+    String ownAlias =
+        page.changes().stream().filter(change -> change.record() != null).findAny().get().key();
+
+    assertThat(previewAliases(TABLE, page.cursor())).containsExactly(ownAlias, "");
+    assertThat(previewAliases("other", page.cursor())).isEmpty();
+  }
+
+  private List<String> previewAliases(String table, byte[] cursor) {
+    var fields = new TreeMap<FieldPath, List<TypedValue>>();
+    fields.put(FieldPath.of("region"), List.of(TypedValue.plain(Value.of("north"))));
+    var row = new RecordImport(RecordImport.Mode.OVERWRITE, new RecordContent(fields, false));
+    List<Request.ImportRecord> imports =
+        Stream.of("own", "foreign")
+            .map(key -> new Request.ImportRecord(table, key, row, null, null))
+            .toList();
+    Response response = call(NORTH, new Request.PreviewImports(table, imports, cursor));
+    return ((Response.ImportPreviews) response).aliases();
   }
 
   @Test

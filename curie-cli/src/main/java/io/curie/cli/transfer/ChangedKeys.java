@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds in a table's change feed which records an interrupted import cannot have written. A read
@@ -22,7 +22,34 @@ final class ChangedKeys {
   /** Every key counts as changed since this cursor. */
   static final String NO_CURSOR = "";
 
-  private ChangedKeys() {}
+  static final ChangedKeys NONE = new ChangedKeys(Set.of(), Set.of(), NO_CURSOR);
+  static final ChangedKeys ALL = new ChangedKeys(null, Set.of(), NO_CURSOR);
+
+  /** Is null if any key may have changed. */
+  private final @Nullable Set<String> keys;
+
+  /** The changes that a token with a {@code where} cannot read: deletions and other regions. */
+  private final Set<String> aliases;
+
+  private final String cursor;
+
+  private ChangedKeys(@Nullable Set<String> keys, Set<String> aliases, String cursor) {
+    this.keys = keys;
+    this.aliases = aliases;
+    this.cursor = cursor;
+  }
+
+  /** Returns false only if {@code key} has not changed. Its {@code alias} is "" if unknown. */
+  boolean mayContain(String key, String alias) {
+    return keys == null
+        || keys.contains(key)
+        || (alias.isEmpty() ? !aliases.isEmpty() : aliases.contains(alias));
+  }
+
+  /** Returns the cursor with which a preview gets the aliases, which is empty if none is needed. */
+  byte[] getAliasCursor() {
+    return Base64.getDecoder().decode(aliases.isEmpty() ? NO_CURSOR : cursor);
+  }
 
   /** Returns the cursor for the changes from now on. */
   static String fetchCursor(CurieClient client, String table) throws IOException {
@@ -36,13 +63,14 @@ final class ChangedKeys {
         .encodeToString(Responses.cast(page, Response.ChangePage.class).cursor());
   }
 
-  /** Returns a test that is false only for keys that have not changed since {@code cursor}. */
-  static Predicate<String> fetchChangedKeys(CurieClient client, String table, String cursor)
+  /** Reads the changes since {@code cursor}. */
+  static ChangedKeys fetchChangedKeys(CurieClient client, String table, String cursor)
       throws IOException {
     if (cursor.equals(NO_CURSOR)) {
-      return _ -> true;
+      return ALL;
     }
     Set<String> keys = new HashSet<>();
+    Set<String> aliases = new HashSet<>();
     byte[] position = Base64.getDecoder().decode(cursor);
     for (int pageCount = 0; pageCount < MAX_PAGE_COUNT; pageCount++) {
       Response response =
@@ -53,19 +81,19 @@ final class ChangedKeys {
       }
       Response.ChangePage page = Responses.cast(response, Response.ChangePage.class);
       if (page.changes().isEmpty()) {
-        return keys::contains;
+        return new ChangedKeys(keys, aliases, cursor);
       }
       for (Response.Change change : page.changes()) {
         if (change.record() != null) {
           keys.add(change.record().key());
         } else if (change.key().startsWith(Response.Change.ALIAS_PREFIX)) {
-          return _ -> true; // The token cannot tell which key this deletion has.
+          aliases.add(change.key());
         } else {
           keys.add(change.key());
         }
       }
       position = page.cursor();
     }
-    return _ -> true;
+    return ALL;
   }
 }

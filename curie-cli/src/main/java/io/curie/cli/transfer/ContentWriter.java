@@ -72,7 +72,7 @@ public final class ContentWriter {
     final KeyedContent row;
 
     /** Whether an interrupted call may have written the row, and somebody changed it afterwards. */
-    final boolean mayBeWritten;
+    boolean mayBeWritten;
 
     Step step = Step.NONE;
     @Nullable ImportRecord request;
@@ -104,6 +104,7 @@ public final class ContentWriter {
   private final boolean isDryRun;
   private final DryRunHistory history = new DryRunHistory();
   private final LastWrites lastWrites = new LastWrites();
+  private ChangedKeys changedKeys = ChangedKeys.ALL;
   private volatile boolean mayHaveWritten;
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
@@ -127,6 +128,11 @@ public final class ContentWriter {
   /** Lets a dry run forget the other keys. Call it before {@link #write}. */
   void setRepeatedKeys(Set<String> keys) {
     history.setRepeatedKeys(keys);
+  }
+
+  /** Lets previews show that uncertain keys have not changed. Call it before {@link #write}. */
+  void setChangedKeys(ChangedKeys keys) {
+    changedKeys = keys;
   }
 
   LastWrites getLastWrites() {
@@ -197,12 +203,13 @@ public final class ContentWriter {
     } else if (step == Step.WRITE) {
       finishWrites(tasks, response, precedingBulkCount);
     } else {
-      List<ImportPreview> previews =
-          Responses.cast(response, Response.ImportPreviews.class).previews();
+      Response.ImportPreviews result = Responses.cast(response, Response.ImportPreviews.class);
       int endIndex = 0;
       for (Task task : tasks) {
         endIndex += history.listImports(task.getRequest()).size();
-        finishPreview(task, previews.get(endIndex - 1));
+        String alias = result.aliases().isEmpty() ? "" : result.aliases().get(endIndex - 1);
+        task.mayBeWritten &= changedKeys.mayContain(task.row.key(), alias);
+        finishPreview(task, result.previews().get(endIndex - 1));
       }
     }
   }
@@ -218,7 +225,10 @@ public final class ContentWriter {
   private Request createPreview(List<Task> tasks) {
     return new Request.PreviewImports(
         requests.table(),
-        tasks.stream().flatMap(task -> history.listImports(task.getRequest()).stream()).toList());
+        tasks.stream().flatMap(task -> history.listImports(task.getRequest()).stream()).toList(),
+        tasks.stream().anyMatch(task -> task.mayBeWritten)
+            ? changedKeys.getAliasCursor()
+            : new byte[0]);
   }
 
   private Response executeRequest(Request request) {
@@ -265,7 +275,7 @@ public final class ContentWriter {
       task.reject(
           "the interrupted import may have written this row, and its record may have been "
               + (status == Status.CREATED ? "deleted" : "edited")
-              + " since; check the record before you import the row again");
+              + " since, or by a later row with its key; check the record before you import the row again");
     } else if (isDryRun) {
       history.addImport(request, preview);
     } else if (status == Status.CREATED) {

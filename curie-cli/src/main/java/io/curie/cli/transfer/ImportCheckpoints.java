@@ -30,7 +30,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +139,7 @@ final class ImportCheckpoints {
   private long uncertainLineNumber;
 
   private LastWrites lastWrites = new LastWrites();
-  private Predicate<String> mayHaveChanged = _ -> false;
+  private ChangedKeys changedKeys = ChangedKeys.NONE;
   private long finishedLineNumber;
   private long finishedRowsHash;
   private long sentLineNumber;
@@ -173,7 +172,7 @@ final class ImportCheckpoints {
     Target target = start.target();
     uncertainLineNumber = target.announcedLineNumber();
     if (uncertainLineNumber > finishedLineNumber) {
-      mayHaveChanged = ChangedKeys.fetchChangedKeys(client, table, target.cursor());
+      changedKeys = ChangedKeys.fetchChangedKeys(client, table, target.cursor());
       cursorsByLineNumber.put(finishedLineNumber, target.cursor());
     }
     sentLineNumber = Math.max(finishedLineNumber, uncertainLineNumber);
@@ -184,6 +183,10 @@ final class ImportCheckpoints {
   /** Must precede {@link #startRows}. */
   void trackWrites(LastWrites writes) {
     lastWrites = writes;
+  }
+
+  ChangedKeys getChangedKeys() {
+    return changedKeys;
   }
 
   Checkpoint getStart() {
@@ -204,7 +207,7 @@ final class ImportCheckpoints {
     for (Row row : rows) {
       if (row.lineNumber() <= uncertainLineNumber
           && row.record() != null
-          && mayHaveChanged.test(row.record().key())) {
+          && changedKeys.mayContain(row.record().key(), /* alias= */ "")) {
         keys.add(row.record().key());
       }
     }

@@ -81,7 +81,12 @@ public final class Importer {
   /** Imports the file with up to {@code batchCount} batches in flight; returns the row counts. */
   public Map<Status, Long> importRows(int batchCount) throws IOException {
     Path file = paths.input();
-    try (InputStream bytes = file == null ? System.in : Files.newInputStream(file)) {
+    Path checkpoint = paths.checkpoint();
+    try (InputStream bytes = file == null ? System.in : Files.newInputStream(file);
+        var _ =
+            checkpoint == null
+                ? null
+                : new TransferLock(checkpoint, "another import is using " + checkpoint)) {
       boolean isPipe = !Files.isRegularFile(file == null ? Path.of("/dev/stdin") : file);
       var input = new TextInput(bytes, options.encoding(), isPipe);
       RowReader reader = createReader(input, progress::printRemark);
@@ -192,6 +197,7 @@ public final class Importer {
       writer =
           new ContentWriter(
               client, options.table(), options.policy(), options.isDryRun(), attribution);
+      writer.setChangedKeys(checkpoints.getChangedKeys());
       checkpoints.trackWrites(writer.getLastWrites());
       keySpace =
           options.columns().keyPrefix() == null

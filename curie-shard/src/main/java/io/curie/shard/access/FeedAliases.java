@@ -7,9 +7,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ImportPreview;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.shard.replica.Tokens;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,8 +43,7 @@ public final class FeedAliases {
     tokens = encryptingTokens;
     byte[] cursor = request.cursor();
     if (cursor == null || request.isFromCurrentPosition()) {
-      byte[] table = request.table().getBytes(UTF_8);
-      secret = tokens.computeMac(SECRET_SCOPE, table, table.length);
+      secret = computeSecret(tokens, request.table());
       innerRequest = request;
     } else {
       ByteReader payload =
@@ -67,13 +68,43 @@ public final class FeedAliases {
     HashFunction mac = Hashing.hmacSha256(secret);
     List<Response.Change> aliased = new ArrayList<>(changes.size());
     for (Response.Change change : changes) {
-      byte[] hash = mac.hashString(change.key(), UTF_8).asBytes();
-      aliased.add(
-          new Response.Change(
-              Response.Change.ALIAS_PREFIX + BaseEncoding.base64Url().encode(hash, 0, ALIAS_BYTES),
-              change.record()));
+      aliased.add(new Response.Change(computeAlias(mac, change.key()), change.record()));
     }
     return new Response.ChangePage(
         aliased, tokens.sign(CURSOR_SCOPE, new ByteWriter().writeBytes(secret).writeBytes(cursor)));
+  }
+
+  /**
+   * Adds to the {@code response} of {@code request} the aliases of the keys that the token may
+   * write. Those disclose nothing, because it would find them in the feed after its writes.
+   */
+  public static Response addAliases(
+      Tokens encryptingTokens, Request.PreviewImports request, Response response) {
+    if (!(response instanceof Response.ImportPreviews result)) {
+      return response;
+    }
+    ByteReader payload = encryptingTokens.findPayload(CURSOR_SCOPE, request.feedCursor());
+    byte[] secret = computeSecret(encryptingTokens, request.table());
+    // Another secret may be that of another table, in which the keys are inaccessible.
+    if (payload == null || !MessageDigest.isEqual(payload.readBytes(), secret)) {
+      return response;
+    }
+    HashFunction mac = Hashing.hmacSha256(secret);
+    List<String> aliases = new ArrayList<>();
+    for (ImportPreview preview : result.previews()) {
+      String key = request.imports().get(aliases.size()).key();
+      aliases.add(preview.outcome() == ImportPreview.Outcome.FAILED ? "" : computeAlias(mac, key));
+    }
+    return new Response.ImportPreviews(result.previews(), aliases);
+  }
+
+  private static byte[] computeSecret(Tokens tokens, String table) {
+    byte[] name = table.getBytes(UTF_8);
+    return tokens.computeMac(SECRET_SCOPE, name, name.length);
+  }
+
+  private static String computeAlias(HashFunction mac, String key) {
+    byte[] hash = mac.hashString(key, UTF_8).asBytes();
+    return Response.Change.ALIAS_PREFIX + BaseEncoding.base64Url().encode(hash, 0, ALIAS_BYTES);
   }
 }
