@@ -243,3 +243,10 @@ def test_move_keeps_the_missing_versions_of_a_third_site():
     versions.missing_versions_by_site[0] = ["BBBB", "CCCC"]
     versions.forget_missing_versions(1)
     assert versions.missing_versions_by_site == {0: ["CCCC"]}
+
+
+def test_client_of_one_site_connects_over_a_slow_link(start_mock_site):
+    site = start_mock_site(
+        respond_in_order(RECORD), None, lambda request: time.sleep(1.2) or {}
+    )
+    assert Client(site.url, token="token").get_table("cases").get("k").key == "k"

@@ -236,3 +236,16 @@ def test_read_has_no_unknown_outcome(sites, driver, faults, expected):
     table = sites.create_table()
     sites.clients[0].get_table(table).update("a", INCREMENT)
     sites.run_operation(driver, "get", table, faults, expected, is_advertised=False)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=curie.CurieError, reason="each attempt opens a snapshot"
+)
+def test_lost_responses_of_one_opening_occupy_one_snapshot(sites):
+    ports = [urllib.parse.urlsplit(url).port for url in sites.urls]
+    faults = [Fault.LOSE_RESPONSE] * 8 + [Fault.NONE]
+    with FaultProxy(ports, "/v1/snapshots", faults, is_advertised=False) as proxy:
+        with curie.Client(
+            proxy.url, token=sites.token, request_timeout_seconds=5
+        ) as client:
+            client.open_snapshot().close()

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from .encoding import Json, check_header_value, encode_json
 from .errors import TRANSIENT_CODES, CurieError, combine_with_unknown_attempt
 from .failover import SiteSelector
+from .node import CONNECT_TIMEOUT_SECONDS
 from .versions import format_after_header
 
 MIN_BACKOFF_SECONDS = 0.01
@@ -32,6 +33,7 @@ class Call:
     body: Json | None = None
     # It doubles with each attempt that gets no response.
     attempt_timeout_seconds: float = PAGE_TIMEOUT_SECONDS
+    connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS
     wait_seconds: float = 0
     is_write: bool = False
     # The caller's own. Only the first site can know whether it has applied that key.
@@ -46,6 +48,15 @@ class Call:
 
     def check_response(self, response: Json) -> None:
         """May raise a transient error to get another attempt."""
+
+    def extend_connect_timeout(self, attempt_seconds: float) -> None:
+        if attempt_seconds >= self.connect_timeout_seconds:
+            self.connect_timeout_seconds = min(
+                2 * self.connect_timeout_seconds, PAGE_TIMEOUT_SECONDS
+            )
+            self.attempt_timeout_seconds = max(
+                self.attempt_timeout_seconds, self.connect_timeout_seconds
+            )
 
     def record_unknown_attempt(self) -> None:
         self.may_have_applied = True
@@ -118,6 +129,9 @@ class Dispatcher:
             except CurieError as failure:
                 error = failure
             self._selector.record_result(site_index, error.code)
+            if error.code == "no_quorum" and len(self._selector.sites) == 1:
+                # Without another site, even a very slow link is better than none.
+                call.extend_connect_timeout(time.monotonic() - failure_time)
             if error.code in ("no_quorum", "outcome_unknown", "disk_full"):
                 outage_seconds += self._measure_outage(
                     call, site_index, time.monotonic() - failure_time
@@ -235,7 +249,7 @@ class Dispatcher:
         site = self._selector.sites[site_index]
         assignment = None
         if not call.may_have_applied:
-            call.site_name = site.fetch_name()
+            call.site_name = site.fetch_name(call.connect_timeout_seconds)
             if call.idempotency_key is not None:
                 assignment = site.key_sites.assign_site(
                     call.idempotency_key, call.site_name
@@ -257,6 +271,7 @@ class Dispatcher:
                 timeout,
                 call.site_name,
                 deadline.is_expired,
+                call.connect_timeout_seconds,
             )
         except CurieError as error:
             if error.may_have_applied:

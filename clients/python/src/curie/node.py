@@ -64,10 +64,11 @@ class Node:
         headers: Mapping[str, str],
         timeout_seconds: float,
         is_expired: Callable[[], bool] = lambda: False,
+        connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS,
     ) -> Reply:
         """Calls `is_expired` after connecting, during which the process may pause."""
         connection = self._take_idle_connection() or self._open_connection(
-            timeout_seconds
+            min(timeout_seconds, connect_timeout_seconds)
         )
         if is_expired():
             connection.close()
@@ -114,8 +115,7 @@ class Node:
                         return connection
             connection.close()
 
-    def _open_connection(self, timeout_seconds: float) -> http.client.HTTPConnection:
-        timeout = min(timeout_seconds, CONNECT_TIMEOUT_SECONDS)
+    def _open_connection(self, timeout: float) -> http.client.HTTPConnection:
         connection = (
             http.client.HTTPSConnection(
                 self.endpoint,

@@ -13,7 +13,14 @@ from .certificates import TrustedCertificates
 from .encoding import Json, check_header_value
 from .errors import CurieError
 from .idempotency import KeySites
-from .node import SITE_HEADER, Node, NoResponseError, NotSentError, Reply
+from .node import (
+    CONNECT_TIMEOUT_SECONDS,
+    SITE_HEADER,
+    Node,
+    NoResponseError,
+    NotSentError,
+    Reply,
+)
 from .tasks import PeriodicTask
 
 DISCOVERY_PERIOD_SECONDS = 30
@@ -54,16 +61,24 @@ class Site:
         self._next_discovery_time = 0.0
         self._maintenance = PeriodicTask(PROBE_PERIOD_SECONDS, self._maintain_nodes)
 
-    def fetch_name(self) -> str:
+    def fetch_name(
+        self, connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS
+    ) -> str:
         """Returns the site's name, which the first URL that answers has given."""
         if self._name is None:
             node = min(self._seeds, key=lambda seed: seed.failure_time or 0)
-            reply = self._fetch_reply(node, "/healthz", {}, PROBE_TIMEOUT_SECONDS)
+            reply = self._fetch_reply(
+                node, "/healthz", {}, connect_timeout_seconds, connect_timeout_seconds
+            )
             if not reply.site_name:
                 # A load balancer may answer health checks itself.
                 headers = self._create_token_header()
                 reply = self._fetch_reply(
-                    node, "/v1/status", headers, STATUS_TIMEOUT_SECONDS
+                    node,
+                    "/v1/status",
+                    headers,
+                    STATUS_TIMEOUT_SECONDS,
+                    connect_timeout_seconds,
                 )
             self._record_name(node, reply)
         return self._name or ""
@@ -77,6 +92,7 @@ class Site:
         timeout_seconds: float,
         site_name: str,
         is_expired: Callable[[], bool] = lambda: False,
+        connect_timeout_seconds: float = CONNECT_TIMEOUT_SECONDS,
     ) -> Json:
         """Fails with `outcome_unknown` if a node may have received the request."""
         token_header = self._create_token_header()
@@ -90,6 +106,7 @@ class Site:
                 {**token_header, **_format_site_header(site_name), **headers},
                 timeout_seconds,
                 is_expired,
+                connect_timeout_seconds,
             )
         except NotSentError as error:
             raise CurieError("no_quorum", str(error)) from None
@@ -144,11 +161,23 @@ class Site:
         return {"Authorization": f"Bearer {token}"}
 
     def _fetch_reply(
-        self, node: Node, path: str, headers: dict[str, str], timeout_seconds: float
+        self,
+        node: Node,
+        path: str,
+        headers: dict[str, str],
+        timeout_seconds: float,
+        connect_timeout_seconds: float,
     ) -> Reply:
         """Fails with `no_quorum` unless `node` gives a final reply."""
         try:
-            reply = node.send_request("GET", path, None, headers, timeout_seconds)
+            reply = node.send_request(
+                "GET",
+                path,
+                None,
+                headers,
+                timeout_seconds,
+                connect_timeout_seconds=connect_timeout_seconds,
+            )
         except (NotSentError, NoResponseError) as error:
             raise CurieError("no_quorum", str(error)) from None
         if reply.status >= HTTPStatus.INTERNAL_SERVER_ERROR or (
