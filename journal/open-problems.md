@@ -57,6 +57,7 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Disks, memory and replication
 
+- A user's disk quota gives `EDQUOT` while `statfs` shows free space, so a node should halt instead of reporting `disk_full`. The reserve depends on `statfs` too. It has not been run.
 - A node that runs with a full disk cannot replace a `final` marker, so a later restore in place with `chmod -R` may go unnoticed.
 - A bad block halts the whole process, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) keeps halting. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. A failed read ends the scan of `KeyFilter` until the restart, which only slows reads of absent keys.
 - One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much.

@@ -6,22 +6,27 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.cli.transfer.ColumnOptions;
 import io.curie.cli.transfer.Exporter;
 import io.curie.cli.transfer.Format;
 import io.curie.cli.transfer.ImportOptions;
 import io.curie.cli.transfer.Importer;
+import io.curie.cli.transfer.Progress;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
 import io.curie.protocol.Update;
 import io.curie.support.Polling;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -112,6 +117,34 @@ final class ResumedImportTest extends TransferFixture {
   }
 
   @Test
+  void importWhoseTokenEndsSaysThatRowsWereWritten() throws IOException {
+    createTable("ended");
+    Path file = writeFile("ended", formatRows("k", 20_000, "north"));
+    var options =
+        new ImportOptions(
+            "ended", Format.CSV, UTF_8, ColumnOptions.DEFAULT, WritePolicy.DEFAULT, false);
+    var paths = new Importer.Paths(file, Path.of(file + ".rejected.csv"), null);
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    var token = new AtomicReference<>(Files.readString(createToken("ended", "write")).strip());
+    var output =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void print(String text) {
+            if (text.contains(" rows, ")) {
+              token.set("ended");
+            }
+          }
+        };
+    var progress = new Progress(output, true);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+
+    try (CurieClient expiring = CurieClient.builder(url).tokenSupplier(token::get).build()) {
+      assertThatThrownBy(() -> new Importer(expiring, options, paths, progress).importRows(1))
+          .hasMessageContaining("only some rows were written");
+    }
+  }
+
+  @Test
   void secondImportOfAFileIsRefusedWhileTheFirstRuns() throws IOException {
     createTable("locked");
     Path file = writeFile("locked", formatRows("k", 1, "north"));
@@ -150,6 +183,10 @@ final class ResumedImportTest extends TransferFixture {
     Path backups = directory.resolve("backups");
     execute("backup create " + backups).assertSuccess();
     cluster.kill(cluster.listNodes(1));
+    Path export = directory.resolve("restored.jsonl");
+    var exporter = new Exporter(client, "restored", null, Format.JSONL, createFailingProgress());
+    assertThatThrownBy(() -> exporter.exportToFile(export))
+        .isInstanceOf(CancellationException.class);
     Path file = writeFile("restored", formatRows("new", 10, "north") + oldRows + MALFORMED_ROW);
     String command = "import restored " + file;
     execute(command).assertFailure(2, "closing quote");
@@ -158,6 +195,8 @@ final class ResumedImportTest extends TransferFixture {
     execute("backup restore --force " + backups + " --url " + url).assertSuccess();
     Polling.waitUntil(
         "the site opens", Duration.ofMinutes(2), () -> execute("scan restored").exitCode() == 0);
+    assertThat(execute("export restored " + export).assertSuccess().errors())
+        .doesNotContain("resuming");
     // The table now has most of the written rows, as if the backup had been taken between them.
     execute("import restored " + writeFile("most", formatRows("new", 9, "north"))).assertSuccess();
     replaceInFile(file, "\"", "");

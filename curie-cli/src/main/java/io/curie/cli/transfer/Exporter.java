@@ -38,7 +38,7 @@ public final class Exporter {
   /**
    * The state after the page that {@code positions} follow, or before the first page.
    *
-   * @param job identifies the options
+   * @param job identifies the options and the site's incarnation
    * @param columnTypes for CSV, the type of each column by its name
    * @param lastRecords the state tags of some of the last records, by key
    * @param firstCursor is valid only with the exporting token's restriction; null in release 0.3.0
@@ -150,6 +150,8 @@ public final class Exporter {
         Responses.fetchOrigin(client, table).getId()
             + " "
             + Responses.fetchSiteName(client)
+            + " "
+            + Responses.fetchIncarnation(client)
             + " "
             + format
             + " "

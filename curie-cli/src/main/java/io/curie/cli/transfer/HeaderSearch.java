@@ -35,6 +35,13 @@ final class HeaderSearch {
 
   private static final Pattern YEAR = Pattern.compile("(19|20)[0-9]{2}");
 
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final Pattern MISSING_VALUE =
+      Pattern.compile(RepeatedHeaders.USUAL_MISSING_MARKER + "|\\P{L}*|unk(nown)?|missing|pending");
+
+  /** Excel reads this first line as the declaration of a separator. */
+  private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)\"?sep=([,;\t|])\"?");
+
   /** The row that starts in a line, as it splits in {@code format}. */
   record Line(int number, CSVFormat format, List<String> cells) {
     long countFilledCells() {
@@ -53,14 +60,20 @@ final class HeaderSearch {
     String declaredSeparator = rules.getRowOptions().separator();
     // A file of rejected rows has its own separator and no titles, but is imported with the same
     // options.
-    Matcher rejectsHeader =
-        REJECTS_HEADER.matcher(Iterables.getFirst(peekLines(input.getReader()), ""));
+    String firstLine = peekLines(input.getReader()).stream().findFirst().orElse("");
+    Matcher rejectsHeader = REJECTS_HEADER.matcher(firstLine);
+    Matcher separatorLine = SEPARATOR_LINE.matcher(firstLine);
+    int firstNumber = separatorLine.matches() ? 2 : 1;
+    if (declaredSeparator == null && separatorLine.matches()) {
+      declaredSeparator = separatorLine.group(1);
+    }
     boolean hasRejectedRows = rejectsHeader.lookingAt();
     String separator = hasRejectedRows ? rejectsHeader.group(1) : declaredSeparator;
     List<String> separators = separator == null ? RowOptions.SEPARATORS : List.of(separator);
     if (declaredNumber == null || hasRejectedRows) {
-      Result result = findHeader(input, rules, separators, 1, MAX_HEADER_LINE_NUMBER);
-      skipLines(input, result.header().number() - 1);
+      skipLines(input, firstNumber - 1);
+      Result result = findHeader(input, rules, separators, firstNumber, MAX_HEADER_LINE_NUMBER);
+      skipLines(input, result.header().number() - firstNumber);
       return result;
     }
     skipLines(input, declaredNumber - 1);
@@ -274,25 +287,84 @@ final class HeaderSearch {
     if (records.isEmpty()) {
       return;
     }
-    // A skipped word can be the title of the only column, whose cells have the separator.
-    boolean mayBeRecord =
-        isSeparatorGuessed
-            && header.number() == 2
-            && lines.getFirst().cells().size() == 1
-            && SummaryRows.getForm(lines.getFirst().cells().getFirst()).matches("a([_.]a)*")
-            && !header.format().getDelimiterString().matches("[,\t]");
-    // A title row can be a label and its value, such as a date.
+    boolean mayBeRecord = mayBeRecord(lines, header, records, isSeparatorGuessed);
     boolean mayBeTitle =
-        header.cells().size() == 2
-            && describeForm(header).endsWith("0")
-            && SummaryRows.getForm(header.cells().getLast()).matches(".*9.+9.*|9")
-            && records.stream().limit(2).anyMatch(record -> describeForm(record).equals("aa"))
-            && records.stream().skip(1).anyMatch(record -> describeForm(record).contains("0"));
+        mayBeLabeledValue(header, records) || mayPrecedeNarrowHeader(header, records);
     if (mayBeRecord || mayBeTitle) {
       throw new IllegalArgumentException(
           "the header may be in line %d or %s; name its line with --header-row, and the separator with --separator"
               .formatted(header.number(), mayBeTitle ? records.getFirst().number() : "above it"));
     }
+  }
+
+  /** A skipped line can be the title of the only column, whose cells have the separator. */
+  private static boolean mayBeRecord(
+      List<Line> lines, Line header, List<Line> records, boolean isSeparatorGuessed) {
+    Line above =
+        Iterables.getLast(
+            lines.stream()
+                .filter(line -> line.number() < header.number() && line.countFilledCells() > 0)
+                .toList(),
+            null);
+    if (above == null) {
+      return false;
+    }
+    boolean mayBeList =
+        isSeparatorGuessed
+            && above.cells().size() == 1
+            && !header.format().getDelimiterString().matches("[,\t]")
+            && ((header.number() == 2
+                    && SummaryRows.getForm(above.cells().getFirst()).matches("a([_.]a)*"))
+                || records.stream()
+                    .anyMatch(record -> describeForm(record).equals(describeForm(header))));
+    boolean hasNumber =
+        header.cells().stream()
+            .anyMatch(cell -> DIGITS.matchesAnyOf(cell) && !YEAR.matcher(cell).matches());
+    return mayBeList
+        || (hasNumber
+            && records.stream()
+                .anyMatch(record -> listCellForms(record).equals(listCellForms(header))));
+  }
+
+  /** A title row can be a label and its values, such as dates. */
+  private static boolean mayBeLabeledValue(Line header, List<Line> records) {
+    List<String> forms = listCellForms(header);
+    long numberCount = forms.stream().filter(form -> form.matches("[^a]*9[^a]*")).count();
+    boolean endsWithDate = forms.size() == 2 && forms.getLast().matches(".*9.+9.*|9");
+    return (endsWithDate || 2 * numberCount >= forms.size())
+        && records.stream()
+            .limit(2)
+            .anyMatch(record -> describeForm(record).equals("a".repeat(forms.size())))
+        && records.stream().skip(1).anyMatch(record -> describeForm(record).contains("0"));
+  }
+
+  /**
+   * A title can fill one or two columns. The real header then follows a blank line, or has a word
+   * above a column of numbers.
+   */
+  private static boolean mayPrecedeNarrowHeader(Line header, List<Line> records) {
+    Line first = records.getFirst();
+    int columnCount = header.cells().size();
+    if (columnCount > 2
+        || records.size() < 2
+        || !describeForm(first).equals("a".repeat(columnCount))) {
+      return false;
+    }
+    boolean followsBlankLine =
+        first.number() > header.number() + 1 && records.get(1).number() == first.number() + 1;
+    List<String> laterForms = records.stream().skip(1).map(HeaderSearch::describeForm).toList();
+    return followsBlankLine
+        || IntStream.range(0, columnCount)
+            .anyMatch(
+                index ->
+                    !MISSING_VALUE.matcher(first.cells().get(index)).matches()
+                        && laterForms.stream().filter(form -> form.startsWith("0", index)).count()
+                            > 1
+                        && laterForms.stream().noneMatch(form -> form.startsWith("a", index)));
+  }
+
+  private static List<String> listCellForms(Line line) {
+    return line.cells().stream().map(SummaryRows::getForm).toList();
   }
 
   /** Sorting a file moves its header between the records. */
@@ -397,7 +469,7 @@ final class HeaderSearch {
     return line -> {
       List<Line> table =
           lines.stream()
-              .skip(line.number() - 1)
+              .filter(other -> other.number() >= line.number())
               .filter(other -> other.countFilledCells() > 0)
               .toList();
       List<Line> equallyWide =

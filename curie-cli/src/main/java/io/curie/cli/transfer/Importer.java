@@ -224,10 +224,12 @@ public final class Importer {
         parses.finishAll();
         writes.finishAll();
       } catch (ApiException e) {
-        if (writer.mayHaveWritten() && e.getCode().equals(ErrorCode.FORBIDDEN.getWireName())) {
+        ErrorCode code = ErrorCode.fromWireName(e.getCode());
+        if (writer.mayHaveWritten()
+            && (code == ErrorCode.FORBIDDEN || code == ErrorCode.UNAUTHENTICATED)) {
           throw Responses.toException(
               new Response.Failure(
-                  ErrorCode.FORBIDDEN,
+                  code,
                   "only some rows were written; repeat the command with a token that may import ("
                       + e.getMessage()
                       + ")"));

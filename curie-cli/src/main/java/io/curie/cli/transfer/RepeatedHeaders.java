@@ -29,7 +29,7 @@ final class RepeatedHeaders {
   /** A random id has no digit by chance. */
   private static final Pattern HEXADECIMAL_LETTERS = Pattern.compile("(?i)[a-f-]+");
 
-  private static final Pattern USUAL_MISSING_MARKER = Pattern.compile("(?i)n/?a|nan|null|none");
+  static final Pattern USUAL_MISSING_MARKER = Pattern.compile("(?i)n/?a|nan|null|none");
 
   /** A title that is as likely a value, such as the number of a question. */
   private static final Pattern SMALL_NUMBER = Pattern.compile("-?[0-9]{1,3}([.,][0-9]+)?");

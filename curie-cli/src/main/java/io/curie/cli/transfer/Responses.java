@@ -88,6 +88,13 @@ public final class Responses {
     return records;
   }
 
+  /** Returns "" if the node does not know it. A restore or a rebuild changes it. */
+  static String fetchIncarnation(CurieClient client) throws ApiException {
+    return getMember(fetchStatus(client), "incarnation") instanceof Value.StringValue(String id)
+        ? id
+        : "";
+  }
+
   static String fetchSiteName(CurieClient client) throws ApiException {
     return cast(client.execute(new Request.GetTopology()), Topology.class).site();
   }

@@ -54,6 +54,13 @@ final class AmbiguousLayoutTest {
           --generate-keys p-     => id;temp:number(,);age/1;37,5;3/2;38,1;4              => 2
           --generate-keys p-     => id,signs:set(;)/1,a;b/2,c;d                          => 2
           --generate-keys p-     => id;temp:number(,)/1;37,5/2;38,1                      => 2
+          --generate-keys p-     => sep=,/temperature/38.5/37.2                          => 2
+          --generate-keys p-     => sep=;/Name, first;age/Lee, Ann;3/Ray, Bo;4           => 2
+          --generate-keys p-     => name,age/Anna,NA/Bo,2/Li,88                          => 3
+          --generate-keys p-     => Weekly report/name;age/Anna;3/Bo;2                   => 2
+          --generate-keys p-     => Weekly report/q1,q2/1,3/2,2                          => 2
+          --generate-keys p-     => Cases/county,2025,2026/Kent,3,4/Fife,5,6             => 2
+          --generate-keys p-     => name,town//Anna,York//Bo,Hull/                       => 2
           --key id               => COVID-19,Line list,,/id,n,a,s/CASE-1,A,3,f           => 1
           --key id               => Table 1,Beds,,/id,n,a,s/Ward 1,A,3,f                 => 1
           --key id               => 2026,Line list,,/id,n,a,s/1,A,3,f                    => 1
@@ -95,6 +102,14 @@ final class AmbiguousLayoutTest {
           coding~loinc.org|8004-1~loinc.org|7222-1~loinc.org|4291-1 => 1
           symptoms~fever;cough~rash;cough~fever;rash                => 1
           Report date,1 March 2026~name,age~Anna,~Bo,2~Li,88        => 2
+          Diagnosis code~ICD10|B05.9~ICD10|A37.0~ICD10|B26.9        => 1
+          icd10~B05.9;J18.9~A37.0;J18.0~B26.9;N45.1                 => 1
+          Weekly report~coding~ICD10|B05.9~ICD10|A37.0~ICD10|B26.9  => 2
+          Weekly report~~town~Leeds~York~Hull                       => 3
+          Weekly report~temperature~38.5~37.2~39.1                  => 2
+          Period,2026-03-01,2026-03-07~a,b,c~x,1,2~y,3,4~z,5,6      => 2
+          2026-03-01,Line list~name,age~Anna,31~Bo,2~Li,88          => 2
+          Region,North~name,age~Anna,31~Bo,2~Li,88                  => 2
           Report date,2026-03-01~name,age~Anna,31~Bo,2~Li,88        => 2
           """)
   void narrowFileWithTwoPossibleHeadersNeedsTheOptions(String lines, String headerRow)
@@ -114,6 +129,13 @@ final class AmbiguousLayoutTest {
                 "--separator",
                 ","))
         .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Temperatur\n38,5\n37\n39,1\n", "location\n52.52,13.40\n48.14,11.58\n"})
+  void singleColumnWithCommasNeedsTheOptions(String text) {
+    assertThatThrownBy(() -> readRows(Format.CSV, text.getBytes(UTF_8), "--generate-keys", "m-"))
+        .hasMessageContaining("--separator");
   }
 
   @Test
