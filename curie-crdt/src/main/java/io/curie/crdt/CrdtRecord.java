@@ -157,7 +157,8 @@ public final class CrdtRecord {
     if (!isPresent()) {
       return true;
     }
-    return OrphanFloors.hasCandidate(listStoredOutline(), Existence.needsTombstones(openReader()));
+    return OrphanFloors.hasCandidate(
+        this, listStoredOutline(), Existence.needsTombstones(openReader()));
   }
 
   public boolean hasTombstone() {
@@ -400,7 +401,8 @@ public final class CrdtRecord {
     }
     List<Entry> before = listStoredEntries();
     boolean needsTombstones = isPresent() && Existence.needsTombstones(openReader());
-    List<Entry> after = OrphanFloors.prune(before, needsTombstones, isSeenByOwner, isRunPrunable);
+    List<Entry> after =
+        OrphanFloors.prune(this, before, needsTombstones, isSeenByOwner, isRunPrunable);
     return isUnchanged(before, after) ? this : create(getFrontier(), after, 0);
   }
 
@@ -446,6 +448,7 @@ public final class CrdtRecord {
     for (Entry floor : Entries.filter(entries, Entry::isFloor)) {
       Dot dot = floor.getDot();
       if (dot.sequence() == getFrontier().get(dot.actor())
+          && !floor.isRemoval()
           && (floor.isTombstone()
               ? Existence.needsTombstones(openReader())
               : ConditionalFloors.isEffective(floor, entries))) {
@@ -459,8 +462,20 @@ public final class CrdtRecord {
     return hasConflicts() && Existence.isDeletedConcurrently(openReader());
   }
 
-  /** Returns a hash that every change alters, even one that was undone. */
+  /**
+   * Returns a hash that every change alters, even one that was undone. It is equal in converged
+   * sites.
+   */
   long computeStateTag(long stateDigest) {
+    return Summary.mixBits(
+        stateDigest + RemovalEntries.computeDigest(this) + (isDeletedConcurrently() ? 1 : 0));
+  }
+
+  /**
+   * Like {@link #computeStateTag}, but it can differ between converged sites. Until format version
+   * 5, it was the entity tag.
+   */
+  long computeLocalStateTag(long stateDigest) {
     return stateDigest
         + Summary.mixBits(getChangeFrontier().getSum())
         + (isDeletedConcurrently() ? 1 : 0);

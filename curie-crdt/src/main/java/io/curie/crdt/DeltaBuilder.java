@@ -2,7 +2,6 @@ package io.curie.crdt;
 
 import com.google.common.collect.Iterables;
 import io.curie.crdt.RemovedEntries.EntryId;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
@@ -124,6 +123,8 @@ final class DeltaBuilder {
     if (!changesValues()) {
       long lastChange = record.getChangeFrontier().get(stamp.dot().actor());
       floors.replaceAll((_, floor) -> Counters.replaceLastSequence(floor, lastChange));
+    } else if (!rules.isBeforeVersion5()) {
+      replaceRemovalEntries();
     }
     added.addAll(floors.values());
     added.sort(null);
@@ -367,6 +368,16 @@ final class DeltaBuilder {
         || !removed.isEmpty()
         || floors.values().stream()
             .anyMatch(floor -> !floor.isTombstone() && !Counters.isConditionalFloor(floor));
+  }
+
+  private void replaceRemovalEntries() {
+    for (Entry removal : RemovalEntries.listEntries(record)) {
+      clearedDots = clearedDots.including(removal.getDot());
+      clearedPrefixes.add(EntryKey.REMOVAL_KEY);
+    }
+    if (RemovalEntries.isNeeded(reader, added, removed)) {
+      added.add(RemovalEntries.createEntry(record.getFrontier(), stamp));
+    }
   }
 
   /** A delete that removes nothing from a record that was created after its read has no effect. */
@@ -655,27 +666,11 @@ final class DeltaBuilder {
   }
 
   Entry createRegister(byte[] path, Value value) {
-    int valueBytes = value instanceof Value.StringValue text ? text.value().length() : 0;
-    var entry = new ByteWriter(path.length + valueBytes + 16);
-    value.encode(entry.writeRaw(path).writeByte(EntryKey.REGISTER));
-    int keyLength = path.length + 1;
-    return Entry.wrap(entry.array(), 0, keyLength, entry.size() - keyLength, stamp, 0);
+    return ValueEntries.createRegister(path, value, stamp);
   }
 
-  /** Returns the entries in key order, so that their lookups parse each fragment only once. */
   List<Entry> createElements(byte[] path, List<Value> elements) {
-    byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
-    List<Entry> entries = new ArrayList<>(elements.size());
-    for (Value element : elements) {
-      // The key identifies a number by value, so its exact text is stored too.
-      entries.add(
-          Entry.of(
-              EntryKey.concatenate(prefix, TermCodec.encode(element)),
-              element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE,
-              stamp));
-    }
-    entries.sort(Entry::compareKey);
-    return entries;
+    return ValueEntries.createElements(path, elements, stamp);
   }
 
   /** Replicas may split a record into different fragments, so its encoded size can differ. */

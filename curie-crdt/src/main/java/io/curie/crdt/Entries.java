@@ -221,7 +221,7 @@ final class Entries {
   private static @Nullable Entry findErasure(List<Entry> entries) {
     for (int index = entries.size() - 1; index >= 0; index--) {
       Entry entry = entries.get(index);
-      if (entry.getKind() != EntryKey.TOMBSTONE) {
+      if (!entry.isTombstone()) {
         return entry.getKind() == EntryKey.ERASURE ? entry : null;
       }
     }

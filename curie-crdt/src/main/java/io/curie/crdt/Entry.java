@@ -64,9 +64,13 @@ record Entry(
     return pathLength == 0 || isFloor() || isResolution() ? 0 : getLength();
   }
 
-  /** See {@link Existence}. */
+  /** See {@link Existence}. The {@link RemovalEntries} count as tombstones that mark no record. */
   boolean isTombstone() {
     return pathLength == 0 && isFloor();
+  }
+
+  boolean isRemoval() {
+    return getKind() == EntryKey.REMOVAL;
   }
 
   boolean isResolution() {
@@ -81,7 +85,7 @@ record Entry(
   boolean isFloor() {
     return getKind() == EntryKey.COUNTER
         ? bytes[offset + keyLength - 1] == EntryKey.FLOOR
-        : getKind() == EntryKey.TOMBSTONE;
+        : getKind() == EntryKey.TOMBSTONE || isRemoval();
   }
 
   /** Returns whether this is a tombstone, or a floor whose total is not {@code previous}. */

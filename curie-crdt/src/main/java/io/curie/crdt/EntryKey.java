@@ -15,7 +15,7 @@ import java.util.List;
  *
  * <pre>
  * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER | RESOLUTION)
- *      | ERASURE | TOMBSTONE | HISTORY
+ *      | ERASURE | TOMBSTONE | HISTORY | REMOVAL
  * path = (CHILD varint(length) name)*
  * </pre>
  *
@@ -36,6 +36,9 @@ final class EntryKey {
   /** The only entry of a delta or row that holds a {@link RecordedWrite}. */
   static final int HISTORY = 8;
 
+  /** See {@link RemovalEntries}. */
+  static final int REMOVAL = 9;
+
   static final int TOTAL = 0;
   static final int FLOOR = 1;
 
@@ -46,6 +49,7 @@ final class EntryKey {
   static final byte[] EXISTENCE_KEY = {MARKER};
   static final byte[] ERASURE_KEY = {ERASURE};
   static final byte[] TOMBSTONE_KEY = {TOMBSTONE};
+  static final byte[] REMOVAL_KEY = {REMOVAL};
 
   private EntryKey() {}
 
@@ -169,7 +173,7 @@ final class EntryKey {
   /** Returns a bit set that contains the hash of each top-level field under the key prefix. */
   static long getFieldMask(byte[] bytes, int offset, int length) {
     if (length < 2 || bytes[offset] != CHILD) {
-      return length > 0 && bytes[offset] == MARKER ? 0 : -1;
+      return length > 0 && (bytes[offset] == MARKER || bytes[offset] == REMOVAL) ? 0 : -1;
     }
     int hash = 0;
     int end = Math.min(offset + length, skipName(bytes, offset));
@@ -195,7 +199,7 @@ final class EntryKey {
       case ELEMENT -> !isRoot && suffixLength > 0;
       case COUNTER -> suffixLength > 0;
       case REGISTER, RESOLUTION -> !isRoot && suffixLength == 0;
-      case ERASURE, TOMBSTONE, HISTORY -> isRoot && suffixLength == 0;
+      case ERASURE, TOMBSTONE, HISTORY, REMOVAL -> isRoot && suffixLength == 0;
       default -> false;
     };
   }

@@ -181,6 +181,17 @@ final class EntryReader {
     return entries;
   }
 
+  /** Returns the entries that start with {@code prefix}, including the orphan floors. */
+  List<Entry> listWithOrphans(byte[] prefix) {
+    List<Entry> entries = new ArrayList<>();
+    for (int position = findPosition(prefix, 0, prefix.length);
+        startsWith(position, prefix, 0, prefix.length);
+        position = getNextPosition(position)) {
+      entries.add(getEntry(position));
+    }
+    return entries;
+  }
+
   /** Returns the totals and floors of all counters. */
   List<Entry> listCounterEntries() {
     List<Entry> entries = List.of();

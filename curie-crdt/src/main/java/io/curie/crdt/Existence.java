@@ -83,7 +83,7 @@ enum Existence {
   }
 
   static boolean isFromDelete(Entry tombstone) {
-    return !Version3Existence.isFromEdit(tombstone);
+    return !tombstone.isRemoval() && !Version3Existence.isFromEdit(tombstone);
   }
 
   /** Returns the tombstone of a delete. Its value is its {@link Counters#getLastSequence}. */
@@ -95,11 +95,7 @@ enum Existence {
   static List<Entry> listTombstones(EntryReader entries) {
     List<Entry> tombstones = new ArrayList<>();
     for (byte[] prefix : TOMBSTONE_PREFIXES) {
-      for (int position = entries.findPosition(prefix, 0, prefix.length);
-          entries.startsWith(position, prefix, 0, prefix.length);
-          position = entries.getNextPosition(position)) {
-        tombstones.add(entries.getEntry(position));
-      }
+      tombstones.addAll(entries.listWithOrphans(prefix));
     }
     return tombstones;
   }

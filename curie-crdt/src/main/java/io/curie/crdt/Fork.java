@@ -166,6 +166,11 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         renamed.add(
             Counters.moveToRun(
                 entry, rename(Counters.getRun(entry)), BigInteger.ZERO, rename(entry.stamp())));
+      } else if (entry.isRemoval()) {
+        renamed.add(
+            RemovalEntries.createEntry(
+                    rename(RemovalEntries.getFrontier(entry)), rename(entry.stamp()))
+                .withOrdinal(entry.ordinal()));
       } else if (entry.isResolution()) {
         var resolution = Resolution.of(entry);
         List<Entry> floors = renameFloors(resolution.floors(), otherEntries, prunedFloors);

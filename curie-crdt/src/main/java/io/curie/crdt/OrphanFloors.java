@@ -9,15 +9,18 @@ final class OrphanFloors {
   private OrphanFloors() {}
 
   /** Returns whether the stored {@code entries} of a present record have a floor to prune. */
-  static boolean hasCandidate(List<Entry> entries, boolean needsTombstones) {
+  static boolean hasCandidate(CrdtRecord record, List<Entry> entries, boolean needsTombstones) {
     // A tombstone of format version 3 always counts, because the stored lists have its record.
     Predicate<Entry> isCandidate =
         floor ->
-            floor.getKind() == EntryKey.TOMBSTONE ? !needsTombstones : !isNeeded(floor, entries);
+            floor.getKind() == EntryKey.TOMBSTONE
+                ? !needsTombstones
+                : !isNeeded(floor, record, entries);
     return Entries.pruneOrphanFloors(entries, isCandidate).size() < entries.size();
   }
 
   static List<Entry> prune(
+      CrdtRecord record,
       List<Entry> entries,
       boolean needsTombstones,
       BiPredicate<Integer, Dot> isSeenByOwner,
@@ -25,7 +28,9 @@ final class OrphanFloors {
     return Entries.pruneOrphanFloors(
         entries,
         floor -> {
-          if (floor.isTombstone() ? needsTombstones : isNeeded(floor, entries)) {
+          if ((floor.isTombstone() && !floor.isRemoval())
+              ? needsTombstones
+              : isNeeded(floor, record, entries)) {
             return false;
           }
           if (floor.isTombstone() || Counters.isCancellation(floor)) {
@@ -36,7 +41,10 @@ final class OrphanFloors {
         });
   }
 
-  private static boolean isNeeded(Entry floor, List<Entry> entries) {
+  private static boolean isNeeded(Entry floor, CrdtRecord record, List<Entry> entries) {
+    if (floor.isRemoval()) {
+      return RemovalEntries.isEffective(floor, record);
+    }
     return ConditionalFloors.isEffective(floor, entries) || Cancellation.isNeeded(floor, entries);
   }
 }

@@ -287,7 +287,9 @@ public final class ReadContext {
    */
   boolean isCurrent(CrdtRecord record) {
     if (isEntityTag()) {
-      return stateTag == record.computeStateTag(record.getStateDigest());
+      long digest = record.getStateDigest();
+      return stateTag == record.computeStateTag(digest)
+          || stateTag == record.computeLocalStateTag(digest);
     }
     boolean hasSameMark =
         !scope.isUnknown() && scope.isDeletedConcurrently() == record.isDeletedConcurrently();

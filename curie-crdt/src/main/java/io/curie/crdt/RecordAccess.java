@@ -262,13 +262,19 @@ public final class RecordAccess {
       return context;
     }
     long currentTag = record.computeStateTag(record.getStateDigest());
-    boolean isCurrent = context.getStateTag() == computeStateTag(record);
+    boolean isCurrent =
+        context.getStateTag() == computeStateTag(record)
+            || context.getStateTag() == record.computeLocalStateTag(computeVisibleDigest(record));
     return ReadContext.ofStateDigest(isCurrent ? currentTag : ~currentTag, context.getScope());
   }
 
+  /** The ids make it change with a hidden field too, but reveal no value. */
   private long computeStateTag(CrdtRecord record) {
-    return record.computeStateTag(
-        Entries.computeDigest(Entries.removeOrphanFloors(listVisibleEntries(record))));
+    return record.computeStateTag(computeVisibleDigest(record) + record.getIdDigest());
+  }
+
+  private long computeVisibleDigest(CrdtRecord record) {
+    return Entries.computeDigest(Entries.removeOrphanFloors(listVisibleEntries(record)));
   }
 
   private long sumVisibleBytes(CrdtRecord record) {

@@ -11,22 +11,24 @@ import java.util.function.Predicate;
  * The entries of a write that two histories have applied under different dots. A rejoin drops the
  * repetition, so what its history has done to them must be done to the original too.
  *
- * <p>The original's dots are unknown. It was its record's first write after {@code commonSequence},
- * because the key was locked. Its entries are recognized by their paths, and by their timestamps or
- * by a sequence that no later write can have.
+ * <p>The original was its record's first write after {@code commonSequence}, because the key was
+ * locked. Its entries are recognized by their paths and by {@code originalFirstSequence}, or else
+ * by their timestamps or a sequence that no later write can have.
  *
  * @param fingerprints the results of {@link #listFingerprints} for the repetition
  * @param droppedDots the dots of the repetition
  * @param mayBeKept selects the dots that the original can have
  * @param originalActor the actor of the dots that follow {@code commonSequence} in its history
  * @param commonSequence the last delta that both histories have
+ * @param originalFirstSequence the first delta of the original commit, or 0 if it is unknown
  */
 public record RepeatedEntries(
     Set<Long> fingerprints,
     Set<Dot> droppedDots,
     Predicate<Dot> mayBeKept,
     int originalActor,
-    long commonSequence) {
+    long commonSequence,
+    long originalFirstSequence) {
   /** Replaces the timestamp in the fingerprint of a field that the write has incremented. */
   static final long INCREMENTED = -1;
 
@@ -67,6 +69,32 @@ public record RepeatedEntries(
     return fingerprints.stream().sorted().toList();
   }
 
+  /**
+   * Returns whether only its sequence can identify the entries of a write: those with an event
+   * time, and a new run, whose timestamp the next increment replaces.
+   *
+   * @param record the record after {@code mutation}
+   * @param firstDot the first dot of the write's commit
+   */
+  public static boolean needsSequence(Mutation mutation, CrdtRecord record, Dot firstDot) {
+    Mutation.Restricted restricted = Mutation.findRestricted(mutation);
+    Mutation write = restricted == null ? Mutation.withoutHistory(mutation) : restricted.mutation();
+    return write instanceof Mutation.Timed
+        || record.openReader().listCounterEntries().stream()
+            .filter(RepeatedEntries::isContinuableTotal)
+            .map(Counters::getRun)
+            .anyMatch(
+                run -> run.actor() == firstDot.actor() && run.sequence() >= firstDot.sequence());
+  }
+
+  /** Returns whether the original commit is known to have the delta with {@code sequence}. */
+  boolean isOriginalSequence(long sequence) {
+    // Both commits have as many deltas, and the last dropped one only describes the repetition.
+    return originalFirstSequence > 0
+        && sequence >= originalFirstSequence
+        && sequence < originalFirstSequence + droppedDots.size() - 1;
+  }
+
   /** Returns these entries for a kept copy whose dots {@code forks} have renamed. */
   public RepeatedEntries renameOriginal(List<Fork> forks) {
     VersionVector sequences = VersionVector.EMPTY.with(originalActor, commonSequence + 1);
@@ -77,7 +105,8 @@ public record RepeatedEntries(
     for (int index = 0; index < sequences.size(); index++) {
       actor = sequences.getCounter(index) > commonSequence ? sequences.getActor(index) : actor;
     }
-    return new RepeatedEntries(fingerprints, droppedDots, mayBeKept, actor, commonSequence);
+    return new RepeatedEntries(
+        fingerprints, droppedDots, mayBeKept, actor, commonSequence, originalFirstSequence);
   }
 
   /**

@@ -1,13 +1,17 @@
 package io.curie.crdt;
 
+import static io.curie.crdt.RepeatedEntries.isContinuableTotal;
+
 import io.curie.crdt.RemovedEntries.EntryId;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -26,6 +30,9 @@ final class RepetitionMerge {
 
   /** The original's sequence, or 0 if no entry shows it. */
   private final long originalSequence;
+
+  /** The entries to add, by their keys. */
+  private final Map<Entry, Entry> additions = new TreeMap<>(Entry::compareKey);
 
   private boolean isExact = true;
 
@@ -46,6 +53,9 @@ final class RepetitionMerge {
 
   private long findOriginalSequence() {
     long sequence = candidates.stream().mapToLong(this::getFirstSequence).min().orElse(0);
+    if (isSequenceKnown()) {
+      return repetition.isOriginalSequence(sequence) ? sequence : 0;
+    }
     for (Entry entry : Entries.filter(candidates, each -> getFirstSequence(each) == sequence)) {
       if (repetition.hasFingerprint(key, entry, RepeatedEntries.encodeMinSequence(sequence))
           || (entry.getDot().sequence() == sequence
@@ -55,6 +65,11 @@ final class RepetitionMerge {
       }
     }
     return 0;
+  }
+
+  /** If so, an entry without the {@link #originalSequence} is from a later write. */
+  private boolean isSequenceKnown() {
+    return repetition.originalFirstSequence() > 0;
   }
 
   /** Returns the first sequence after the common ones that {@code entry} is known to include. */
@@ -77,7 +92,9 @@ final class RepetitionMerge {
             .filter(entry -> entry.getDot().sequence() == originalSequence)
             .map(EntryId::of)
             .collect(Collectors.toSet());
-    if (originalSequence == 0 && unmatched.stream().anyMatch(this::hasRepeatedTimestamp)) {
+    if (originalSequence == 0
+        && !isSequenceKnown()
+        && unmatched.stream().anyMatch(this::hasRepeatedTimestamp)) {
       isExact = false;
     }
     if (dropped.stream().anyMatch(this::cancelsRepetition)) {
@@ -85,31 +102,146 @@ final class RepetitionMerge {
     }
     List<Entry> entries = new ArrayList<>();
     for (Entry entry : Entries.filter(before, each -> !removedIds.contains(EntryId.of(each)))) {
-      entries.add(Counters.includesFloors(entry) ? replaceIncludedFloors(entry, isNew) : entry);
+      List<Entry> floors = Counters.includesFloors(entry) ? listMissingFloors(entry) : List.of();
+      if (floors.isEmpty()) {
+        entries.add(entry);
+      } else if (isNew.test(entry.getDot())) {
+        NavigableSet<Entry> included = new TreeSet<>(Entry::compareKey);
+        included.addAll(floors);
+        included.addAll(Counters.listIncludedFloors(entry));
+        entries.add(Counters.replaceIncludedFloors(entry, List.copyOf(included), entry.stamp()));
+      } else {
+        // A new dot for the entry would undo its concurrent removal.
+        entries.add(entry);
+        addConditionalFloor(entry, floors, new Stamp(newDot, 0));
+      }
     }
-    List<Entry> floors = createFloors(unmatched, before, newDot);
-    entries = Entries.merge(entries, floors);
+    for (Entry entry : Entries.filter(dropped, Entry::isResolution)) {
+      addResolution(entry, entries, new Stamp(newDot, 0));
+    }
+    addFloors(unmatched, before);
+    List<Entry> added = assignIds(before, newDot);
+    entries = Entries.merge(entries, added);
     if (entries.size() == before.size()
         && Entries.isPairwise(
             before, entries, (left, right) -> left.hasSameId(right) && left.hasSameValue(right))) {
       return new RepeatedEntries.Result(joined, isExact);
     }
     VersionVector frontier =
-        floors.isEmpty() ? joined.getFrontier() : joined.getFrontier().including(newDot);
+        added.isEmpty() ? joined.getFrontier() : joined.getFrontier().including(newDot);
     RecordDiff state = RecordDiff.create(entries, frontier, VersionVector.EMPTY);
     return new RepeatedEntries.Result(
         CrdtRecord.EMPTY.join(VersionVector.EMPTY, state, frontier), isExact);
   }
 
-  /** Returns floors for the removed increments that later ones have joined in a total. */
-  private List<Entry> createFloors(List<Entry> unmatched, List<Entry> joined, Dot newDot) {
+  /** Returns the {@link #additions} with {@code newDot}, and ordinals that {@code joined} lacks. */
+  private List<Entry> assignIds(List<Entry> joined, Dot newDot) {
     int ordinal =
         joined.stream()
             .filter(entry -> entry.getDot().equals(newDot))
             .mapToInt(Entry::ordinal)
             .max()
             .orElse(-1);
-    List<Entry> floors = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry : additions.values()) {
+      entries.add(entry.withStamp(new Stamp(newDot, 0)).withOrdinal(++ordinal));
+    }
+    return entries;
+  }
+
+  /** A key has one entry for each dot. */
+  private void addEntry(Entry entry) {
+    isExact &= additions.putIfAbsent(entry, entry) == null;
+  }
+
+  /** Makes {@code target}, which other sites already have, include {@code floors}. */
+  private void addConditionalFloor(Entry target, List<Entry> floors, Stamp stamp) {
+    Entry floor = ConditionalFloors.createForEntry(target, floors, stamp);
+    Entry earlier = additions.get(floor);
+    if (earlier != null && ConditionalFloors.hasTargets(earlier) && !target.isFloor()) {
+      List<Entry> allFloors = new ArrayList<>(floors);
+      allFloors.addAll(Counters.listIncludedFloors(earlier));
+      additions.put(earlier, ConditionalFloors.createForEntry(target, allFloors, stamp));
+    } else {
+      addEntry(floor);
+    }
+  }
+
+  /**
+   * Adds a copy of the dropped history's resolution {@code entry} that has observed the original,
+   * and has made the same choice about it as about the repetition.
+   */
+  private void addResolution(Entry entry, List<Entry> joined, Stamp stamp) {
+    Resolution read = Resolution.of(entry);
+    List<Resolution.Source> sources =
+        read.discarded().stream()
+            .filter(source -> repetition.droppedDots().contains(source.dot()))
+            .toList();
+    if (repetition.droppedDots().contains(entry.getDot())
+        || repetition.droppedDots().stream().noneMatch(dot -> dot.isCoveredBy(read.observed()))) {
+      return;
+    }
+    List<Entry> originals =
+        Entries.filter(
+            Entries.selectPrefix(candidates, entry.copyPrefix(entry.pathLength())),
+            each ->
+                isContinuableTotal(each)
+                    ? repetition.hasFingerprint(key, each, RepeatedEntries.INCREMENTED)
+                        && mayIncludeOriginal(each)
+                    : each.getDot().sequence() == originalSequence);
+    if (originals.isEmpty()) {
+      isExact &=
+          sources.isEmpty() || originalSequence > 0 || isSequenceKnown() || candidates.isEmpty();
+      return;
+    }
+    // The joined entry's dots are renamed, unlike those of the dropped copy.
+    Entry renamed =
+        joined.stream()
+            .filter(each -> each.isResolution() && isRenamedCopy(each, entry))
+            .findFirst()
+            .orElse(null);
+    if (renamed == null) {
+      isExact &= sources.isEmpty();
+      return;
+    }
+    Resolution resolution = Resolution.of(renamed);
+    VersionVector observed = resolution.observed();
+    Set<Resolution.Source> discarded = new LinkedHashSet<>(resolution.discarded());
+    NavigableSet<Entry> floors = new TreeSet<>(Entry::compareKey);
+    for (Entry original : originals) {
+      Dot dot = original.getDot();
+      if (isContinuableTotal(original)) {
+        Entry floor = createObservedFloor(original, read, resolution);
+        if (floor == null) {
+          isExact &= sources.isEmpty();
+          continue;
+        }
+        floors.add(floor);
+        dot = floor.getDot();
+      }
+      observed = observed.including(dot);
+      for (Resolution.Source source : sources) {
+        discarded.add(source.withDot(Resolution.Source.of(original).dot()));
+      }
+    }
+    floors.addAll(resolution.floors());
+    isExact &= !stamp.dot().isCoveredBy(resolution.observed());
+    byte[] value =
+        new Resolution(observed, discarded, List.copyOf(floors), resolution.keptIds()).toBytes();
+    addEntry(Entry.of(entry.copyPrefix(entry.keyLength()), value, stamp));
+  }
+
+  /** Returns the floor of {@code total} that matches the one of the repetition in {@code read}. */
+  private @Nullable Entry createObservedFloor(Entry total, Resolution read, Resolution renamed) {
+    return selectCounter(read.floors(), total).stream()
+        .filter(this::isFloorOfRepetition)
+        .findFirst()
+        .map(floor -> createFloor(total, Counters.getAmount(floor), renamed.floors()))
+        .orElse(null);
+  }
+
+  /** Adds floors for the removed increments that later ones have joined in a total. */
+  private void addFloors(List<Entry> unmatched, List<Entry> joined) {
     for (Entry total : Entries.filter(unmatched, RepeatedEntries::isContinuableTotal)) {
       if (total.getDot().sequence() == originalSequence
           || !repetition.hasFingerprint(key, total, RepeatedEntries.INCREMENTED)
@@ -121,10 +253,9 @@ final class RepetitionMerge {
       if (floor == null) {
         isExact = false;
       } else {
-        floors.add(floor.withStamp(new Stamp(newDot, 0)).withOrdinal(++ordinal));
+        addEntry(floor);
       }
     }
-    return floors;
   }
 
   /** Returns the amount in the floor of the repetition's run, which has no other increment. */
@@ -144,8 +275,11 @@ final class RepetitionMerge {
     return null;
   }
 
-  /** Makes an assignment, a base or a conditional floor include the original increment. */
-  private Entry replaceIncludedFloors(Entry entry, Predicate<Dot> isNew) {
+  /**
+   * Returns the floors that an assignment, a base or a conditional floor needs to include the
+   * original increment.
+   */
+  private List<Entry> listMissingFloors(Entry entry) {
     // The floors of the joined entry are renamed, unlike those of the dropped copy.
     Entry removal =
         selectCounter(dropped, entry).stream()
@@ -155,18 +289,15 @@ final class RepetitionMerge {
             .findFirst()
             .orElse(null);
     if (removal == null) {
-      return entry;
+      return List.of();
     }
     List<Entry> included = Counters.listIncludedFloors(entry);
-    NavigableSet<Entry> floors = new TreeSet<>(Entry::compareKey);
+    List<Entry> floors = new ArrayList<>();
     for (Entry total : selectCounter(candidates, entry)) {
-      if (RepeatedEntries.isContinuableTotal(total)
+      if (isContinuableTotal(total)
           && mayIncludeOriginal(total)
           && included.stream().noneMatch(each -> isFloorAfterFork(each, total))) {
-        Entry floor =
-            isNew.test(entry.getDot())
-                ? createFloor(total, Counters.getAmount(removal), included)
-                : null;
+        Entry floor = createFloor(total, Counters.getAmount(removal), included);
         if (floor == null) {
           isExact = false;
         } else {
@@ -174,11 +305,7 @@ final class RepetitionMerge {
         }
       }
     }
-    if (floors.isEmpty()) {
-      return entry;
-    }
-    floors.addAll(included);
-    return Counters.replaceIncludedFloors(entry, List.copyOf(floors), entry.stamp());
+    return floors;
   }
 
   /**
@@ -226,7 +353,8 @@ final class RepetitionMerge {
                   .noneMatch(each -> Counters.getRun(each).sequence() == originalSequence));
     }
     return startsBeforeFork(total)
-        || ((runSequence < total.getDot().sequence() || hasRepeatedTimestamp(total))
+        || (!isSequenceKnown()
+            && (runSequence < total.getDot().sequence() || hasRepeatedTimestamp(total))
             && selectCounter(candidates, total).stream().noneMatch(this::continuesCommonRun));
   }
 
@@ -237,15 +365,8 @@ final class RepetitionMerge {
         && selectCounter(candidates, total).stream().filter(this::startsBeforeFork).count() == 1;
   }
 
-  /** Returns whether {@code entry} is a resolution or a revert that names the repetition. */
+  /** Returns whether {@code entry} is a subtraction that names the repetition. */
   private boolean cancelsRepetition(Entry entry) {
-    if (repetition.droppedDots().contains(entry.getDot())) {
-      return false;
-    }
-    if (entry.isResolution()) {
-      return Resolution.of(entry).discarded().stream()
-          .anyMatch(source -> repetition.droppedDots().contains(source.dot()));
-    }
     return entry.isTotal()
         && Counters.isSubtraction(entry)
         && repetition.droppedDots().contains(Subtraction.of(entry).run());

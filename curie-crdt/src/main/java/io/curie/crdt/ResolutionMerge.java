@@ -69,12 +69,19 @@ final class ResolutionMerge {
     return new SuppressedEntries(List.copyOf(suppressed));
   }
 
+  /** One that a rejoin has added can share its dot with a value that it observed. */
   private static List<Choice> selectConcurrent(List<Choice> choices) {
     VersionVector observed =
         choices.stream()
-            .map(choice -> choice.resolution.observed())
+            .map(ResolutionMerge::getEarlierDots)
             .reduce(VersionVector.EMPTY, VersionVector::max);
     return choices.stream().filter(choice -> !choice.entry.getDot().isCoveredBy(observed)).toList();
+  }
+
+  private static VersionVector getEarlierDots(Choice choice) {
+    VersionVector observed = choice.resolution.observed();
+    Dot dot = choice.entry.getDot();
+    return dot.isCoveredBy(observed) ? observed.with(dot.actor(), dot.sequence() - 1) : observed;
   }
 
   private void addEntry(Entry entry, @Nullable Entry floor) {

@@ -101,7 +101,7 @@ record RevertPlan(
   /** An increment of a counter keeps the hash of its slot, unless it starts a run. */
   static long computeGuard(CrdtRecord record, List<byte[]> keys) {
     if (keys.isEmpty()) {
-      return record.computeStateTag(record.getStateDigest());
+      return record.computeLocalStateTag(record.getStateDigest());
     }
     long hash = 0;
     for (byte[] key : keys) {

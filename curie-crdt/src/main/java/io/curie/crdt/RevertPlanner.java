@@ -198,7 +198,10 @@ public final class RevertPlanner {
       removals.addAll(listObsoleteReverts());
       additions.add(
           Entry.of(EntryKey.EXISTENCE_KEY, Existence.REVERT.toValue(), RevertPlan.UNTIMED_STAMP));
+    } else {
+      additions.add(RemovalEntries.createEntry(record.getFrontier(), RevertPlan.UNTIMED_STAMP));
     }
+    removals.addAll(RemovalEntries.listEntries(record));
     return new RevertPlan(
         keys,
         RevertPlan.computeGuard(record, keys),

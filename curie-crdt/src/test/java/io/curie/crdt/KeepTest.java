@@ -242,7 +242,8 @@ final class KeepTest {
     other.join(site);
     site.save(builder().unset("name"), context);
     site.save(builder().unset("phone"), context);
-    assertThat(site.record.getSummary().orphanCount()).isOne();
+    assertThat(Existence.listTombstones(site.record.openReader())).hasSize(1);
+    assertThat(site.record.getSummary().orphanCount()).as("with the removal entry").isEqualTo(2);
     assertThat(site.read().deletedConcurrently()).isFalse();
 
     site.receive(other.write(Mutation.DELETE, context));
@@ -314,7 +315,8 @@ final class KeepTest {
       assertThat(acceptsConditionalWrite(read)).isTrue();
     }
 
-    assertThat(site.record.getSummary().orphanCount()).isEqualTo(2);
+    assertThat(Existence.listTombstones(site.record.openReader())).hasSize(2);
+    assertThat(site.record.getSummary().orphanCount()).as("with the removal entry").isEqualTo(3);
     site.update(builder().add("symptoms", "fever"));
     site.update(builder().remove("symptoms", "fever"));
     site.write(Mutation.DELETE, creation);

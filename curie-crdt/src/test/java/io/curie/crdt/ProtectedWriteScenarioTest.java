@@ -344,7 +344,8 @@ final class ProtectedWriteScenarioTest {
     ReadContext context = siteA.getContext();
     Update.Builder discard = createDiscard("f", 1);
     siteA.save(builder().remove("f", "x"), null);
-    assertThat(siteA.save(discard, context).listEntries()).allMatch(Entry::isResolution);
+    assertThat(siteA.save(discard, context).listEntries())
+        .allMatch(entry -> entry.isResolution() || entry.isRemoval());
     siteA.receive(siteB.update(builder().set("f", "second")));
     siteA.save(discard, context);
     assertThat(listConflictValues(siteA, "f"))

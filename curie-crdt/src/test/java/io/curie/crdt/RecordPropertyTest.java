@@ -47,7 +47,9 @@ final class RecordPropertyTest {
             assertThat(stateDigest)
                 .isEqualTo(replica.record.getStateDigest())
                 .isEqualTo(joined.record.getStateDigest());
-            assertThat(replica.record.getSummary().orphanCount())
+            List<Entry> removals = RemovalEntries.listEntries(replica.record);
+            assertThat(removals).allMatch(each -> RemovalEntries.isEffective(each, replica.record));
+            assertThat(replica.record.getSummary().orphanCount() - removals.size())
                 .isEqualTo(
                     Existence.needsTombstones(replica.record.openReader())
                         ? Existence.listTombstones(replica.record.openReader()).size()

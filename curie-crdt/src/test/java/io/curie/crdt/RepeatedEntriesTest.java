@@ -85,7 +85,8 @@ final class RepeatedEntriesTest {
             Set.of(new Dot(1, 7)),
             dot -> dot.sequence() > 2,
             /* originalActor= */ 1,
-            /* commonSequence= */ 2);
+            /* commonSequence= */ 2,
+            /* originalFirstSequence= */ 0);
     return entries.transferChanges(
         KEY, kept, kept.diff(VersionVector.EMPTY), dropped, Map.of(), new Dot(3, 8), _ -> true);
   }

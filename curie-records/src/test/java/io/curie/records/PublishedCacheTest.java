@@ -7,6 +7,7 @@ import io.curie.crdt.Delta;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.storage.MemoryStorage;
 import java.util.List;
@@ -89,8 +90,15 @@ final class PublishedCacheTest {
             writer.evaluate(other, Mutation.of(Update.builder().set("name", "other").build()))));
     CrdtRecord borrowed = records.borrowForUpdate(0, KEY);
     CrdtRecord prepared = joinChange(current);
-    Delta removal =
-        writer.evaluate(prepared, Mutation.of(Update.builder().unset("field1").build()));
+    // A removal of format version 5 would also add an entry to the visible version.
+    var unset =
+        new Mutation.Edit(
+            Update.builder().unset("field1").build().edits(),
+            false,
+            Requirement.NONE,
+            Mutation.Protection.NONE,
+            Mutation.Rules.VERSION_4);
+    Delta removal = writer.evaluate(prepared, unset);
 
     records.merge(0, KEY, borrowed, List.of(removal), null);
     var _ = records.borrowForUpdate(1, otherKey);

@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import io.curie.crdt.RecordKey;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.partition.state.BatchCommand;
@@ -41,8 +40,6 @@ final class BatchWorkload {
   private final Set<Write> pendingParts = new HashSet<>();
 
   /** The parts of the batches that ran in the image of a rollback. */
-  private final Set<Write> imageParts = new HashSet<>();
-
   BatchWorkload(SimulatedCluster cluster, History history, Workload workload, RandomSource random) {
     this.cluster = cluster;
     this.history = history;
@@ -91,18 +88,7 @@ final class BatchWorkload {
   void recordImage(int site) {
     pendingParts.stream()
         .filter(part -> part.site == site && part.wipeCount == cluster.getWipeCount(site))
-        .forEach(
-            part -> {
-              part.isInImage = true;
-              imageParts.add(part);
-            });
-  }
-
-  /** Records that a rejoin has reported that the record of {@code key} may be inexact. */
-  void recordInexactKey(RecordKey key) {
-    imageParts.stream()
-        .filter(part -> key.equals(RecordKey.of(Schema.TABLE, part.key)))
-        .forEach(part -> part.isReportedInexact = true);
+        .forEach(part -> part.isInImage = true);
   }
 
   void startBatch(SiteClient client, String firstKey) {

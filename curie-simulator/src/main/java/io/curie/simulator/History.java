@@ -328,9 +328,7 @@ final class History {
       if (write.isRejected || !write.key.equals(keyName)) {
         throw new Violation("rejected write", write + " appears" + location.get());
       }
-      if ((visible.isDeleted(write)
-              && !write.isReportedInexact
-              && key.deletes.stream().noneMatch(delete -> delete.mayBeLost))
+      if ((visible.isDeleted(write) && key.deletes.stream().noneMatch(delete -> delete.mayBeLost))
           || isErased(key, visible)
           || key.deletes.stream()
               .anyMatch(delete -> visible.isDurable(delete) && delete.mustObserve(write))) {
@@ -350,7 +348,7 @@ final class History {
 
   private void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
     RecordBody first = key.bodies.putIfAbsent(trace, body);
-    if (first == null || trace.stream().anyMatch(write -> write.isReportedInexact)) {
+    if (first == null) {
       var ids = new BitSet();
       trace.forEach(write -> ids.set(write.id));
       for (Write write : trace) {

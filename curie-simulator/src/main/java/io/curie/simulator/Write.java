@@ -84,12 +84,6 @@ final class Write {
   /** Whether its outcome was only on disks that are lost. */
   boolean mayBeLost;
 
-  /**
-   * Whether its batch ran in the image of a rollback, and a rejoin has listed its record because
-   * later writes may not have replaced it.
-   */
-  boolean isReportedInexact;
-
   /** Whether its batch ran in the image of a rollback, so that it can have two dots. */
   boolean isInImage;
 
@@ -180,8 +174,7 @@ final class Write {
 
   /** Returns whether this write certainly observed {@code earlier}. */
   boolean mustObserve(Write earlier) {
-    return !earlier.isReportedInexact
-        && (context == null ? causes.isApplied(earlier) : context.trace().contains(earlier));
+    return context == null ? causes.isApplied(earlier) : context.trace().contains(earlier);
   }
 
   /** Returns false if the context, or the lack of any message, rules out the observation. */

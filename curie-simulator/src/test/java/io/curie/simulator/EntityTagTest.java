@@ -8,16 +8,12 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EntityTagTest {
   private final ScriptedCluster sites = new ScriptedCluster(1, 3, Tuning.DEFAULT);
 
   /** Only site 0 has a link to both others, so it alone prunes the tombstone. */
   @Test
-  @ExpectedToFail(
-      value = "a site that has pruned a tombstone has also forgotten the deleted record's frontier",
-      withExceptions = AssertionError.class)
   void convergedSitesGiveARecreatedKeyTheSameEntityTag() {
     sites.update(1, "k", Update.builder().set("status", "open"));
     sites.awaitQuiescence();

@@ -2,19 +2,24 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.shard.rpc.RequestMessage;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both histories of site 2 commit a batch that ran in its image. A rejoin must keep one commit. */
 final class RolledBackBatchTest extends RejoinTestBase {
@@ -26,6 +31,7 @@ final class RolledBackBatchTest extends RejoinTestBase {
   }
 
   private final BatchScript script = new BatchScript(sites, 4);
+  private final List<RecordKey> inexactKeys = new ArrayList<>();
 
   @ParameterizedTest
   @EnumSource
@@ -166,9 +172,6 @@ final class RolledBackBatchTest extends RejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rejoin cannot change the floors inside an entry that the cluster has",
-      withExceptions = AssertionError.class)
   void replicatedFormAfterTheRepetitionCountsTheBatchOnce() {
     assertFormCountsTheBatchOnce(Sources.REPETITION_IN_CLUSTER);
   }
@@ -192,21 +195,105 @@ final class RolledBackBatchTest extends RejoinTestBase {
     assertThat(script.readCounts(0)).containsOnly(510L);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nothing shows whether the batch or a later write has started the original's run",
-      withExceptions = AssertionError.class)
-  void removedCounterLosesTheBatchThatStartedItInABusyPartition() {
+  @ParameterizedTest
+  @EnumSource
+  void removedCounterLosesTheBatchThatStartedItInABusyPartition(Sources sources) {
     script.keys.forEach(key -> sites.update(2, key, Update.builder().set("status", "open")));
 
     rejoinBothHistories(
-        Sources.REPETITION_IN_CLUSTER,
+        sources,
         Update.builder().increment("count", 1),
         /* isBusy= */ true,
         key -> increment(2, key, 10),
         key -> sites.update(2, key, Update.builder().unset("count")));
 
     assertThat(script.readCounts(0)).containsOnly(10L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void runThatFollowedTheOriginalsRemovalKeepsItsIncrements(Sources sources) {
+    rejoinBothHistories(
+        sources,
+        Update.builder().increment("count", 1),
+        /* isBusy= */ true,
+        key -> {
+          sites.update(2, key, Update.builder().unset("count"));
+          increment(2, key, 10);
+          increment(2, key, 10);
+        },
+        key -> sites.update(2, key, Update.builder().unset("count")));
+
+    assertThat(script.readCounts(0)).containsOnly(20L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void removedValueWithAnEventTimeStaysRemovedInABusyPartition(Sources sources) {
+    rejoinBothHistories(
+        sources,
+        Update.builder().set("status", "batch").eventTime(Instant.EPOCH.plusSeconds(1000)),
+        /* isBusy= */ true,
+        _ -> {},
+        key -> sites.delete(2, key));
+
+    assertThat(sites.scan(0)).doesNotContainKeys(script.keys.toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void discardedValueStaysDiscarded(Sources sources) {
+    assertDiscardApplies(sources, Update.builder().set("status", "batch"), Value.of("batch"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void discardedCounterStaysDiscarded(Sources sources) {
+    assertDiscardApplies(sources, Update.builder().increment("status", 1), Value.of(1));
+  }
+
+  /**
+   * The restored site writes with a context from before the batch, and discards the batch's value.
+   */
+  private void assertDiscardApplies(Sources sources, Update.Builder update, Value value) {
+    Map<String, byte[]> contexts = new HashMap<>();
+    for (String key : script.keys) {
+      sites.update(2, key, Update.builder().set("other", 1));
+      contexts.put(key, readRecord(key).context());
+    }
+
+    rejoinBothHistories(
+        sources,
+        update,
+        /* isBusy= */ true,
+        _ -> {},
+        key -> {
+          sites.update(2, key, Update.builder().set("status", "later").context(contexts.get(key)));
+          RecordData record = readRecord(key);
+          List<String> ids =
+              record.decodeBody().conflicts().get(FieldPath.of("status")).stream()
+                  .filter(candidate -> candidate.value().equals(value))
+                  .map(RecordBody.Candidate::id)
+                  .toList();
+          sites.update(
+              2,
+              key,
+              Update.builder().discard(FieldPath.of("status"), ids).context(record.context()));
+        });
+
+    assertThat(sites.scan(0).entrySet())
+        .filteredOn(entry -> script.keys.contains(entry.getKey()))
+        .hasSameSizeAs(script.keys)
+        .extracting(Map.Entry::getValue)
+        .allSatisfy(
+            body -> {
+              assertThat(body.conflicts()).isEmpty();
+              assertThat(body.fields().get("status")).isEqualTo(Value.of("later"));
+            });
+  }
+
+  private RecordData readRecord(String key) {
+    return ((Response.Found) sites.call(2, new Request.Get(Schema.TABLE, key, null))).record();
   }
 
   /**
@@ -251,9 +338,10 @@ final class RolledBackBatchTest extends RejoinTestBase {
     rebuildSites(1, 2);
     for (int site :
         sources == Sources.BOTH_SALVAGED_ORIGINAL_FIRST ? List.of(1, 2, 1) : List.of(2, 1, 2)) {
-      backups.rejoin(site, salvages.get(site));
+      backups.rejoin(site, salvages.get(site), inexactKeys::add);
     }
     sites.awaitConvergence();
+    assertThat(inexactKeys).isEmpty();
   }
 
   /** The restored site must not commit what the original history has aborted and reported so. */

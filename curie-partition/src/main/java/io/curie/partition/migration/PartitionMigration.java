@@ -50,6 +50,11 @@ public final class PartitionMigration {
         .writeBoolean(false);
   }
 
+  /** Version 5 appends the number of original commits that the partition has recorded. */
+  public static void convertBatches(ByteReader source, ByteWriter target) {
+    target.writeRaw(source.readRaw(source.remaining())).writeVarLong(0);
+  }
+
   /** Converts the part {@code history}. Each gap is a missing range, and no restore is staged. */
   public static void convertHistory(ByteReader source, ByteWriter target) {
     target.writeVarInt(source.readVarInt());

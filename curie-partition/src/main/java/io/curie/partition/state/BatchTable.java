@@ -78,7 +78,8 @@ public final class BatchTable {
       long commitEpoch,
       List<WriteId> epochCommits,
       List<Restart> restarts,
-      long restartedSequence) {}
+      long restartedSequence,
+      long originalCommitCount) {}
 
   /**
    * The intent of {@code attempt} has survived restarts, the first after {@code sequence}.
@@ -108,6 +109,12 @@ public final class BatchTable {
   /** The end of the last {@link RestartedCommit}, or 0. */
   private long restartedSequence;
 
+  /** The number of {@link OriginalCommits} that this partition has ever written. */
+  private long originalCommitCount;
+
+  /** Spares most of those the search for their page's key. */
+  private final Map<String, RecordKey> lastPageKey = new HashMap<>();
+
   BatchTable(
       PartitionState state,
       LocalWrites writes,
@@ -124,6 +131,7 @@ public final class BatchTable {
       commitEpoch = saved.commitEpoch();
       saved.restarts().forEach(restart -> restarts.put(restart.attempt(), restart));
       restartedSequence = saved.restartedSequence();
+      originalCommitCount = saved.originalCommitCount();
       epochCommits.addAll(saved.epochCommits());
     }
   }
@@ -135,7 +143,8 @@ public final class BatchTable {
         commitEpoch,
         List.copyOf(getEpochCommits()),
         List.copyOf(restarts.values()),
-        restartedSequence);
+        restartedSequence,
+        originalCommitCount);
   }
 
   /** Called at the start of {@code branch}, which may follow a rollback. */
@@ -374,8 +383,32 @@ public final class BatchTable {
       }
       Mutation mutation = Mutation.of(update.build());
       writes.applyChecked(new WriteCommand(restart.commitKey(), mutation, null, attempt), 0);
+    } else if (!command.isVersion4() && needsOriginalSequence(intent, firstSequence)) {
+      recordOriginalCommit(attempt, firstSequence);
     }
     return result;
+  }
+
+  private boolean needsOriginalSequence(BatchIntent intent, long firstSequence) {
+    var firstDot = new Dot(state.getLocalActor(), firstSequence);
+    return state.getLocalSequence() >= firstSequence
+        && intent.parts().stream()
+            .map(BatchIntent.Part::write)
+            .anyMatch(
+                write ->
+                    RepeatedEntries.needsSequence(
+                        write.mutation(), writes.borrowRecord(write.key()), firstDot));
+  }
+
+  private void recordOriginalCommit(WriteId attempt, long firstSequence) {
+    long index = originalCommitCount++;
+    String prefix = OriginalCommits.getPagePrefix(state.getLocalActor(), index);
+    lastPageKey.keySet().retainAll(Set.of(prefix));
+    RecordKey key =
+        lastPageKey.computeIfAbsent(
+            prefix, _ -> state.findInternalKey(RestartedCommit.RECORDS, prefix));
+    Mutation mutation = OriginalCommits.createMutation(index, attempt, firstSequence);
+    writes.applyChecked(new WriteCommand(key, mutation, null, attempt), 0);
   }
 
   private List<Long> listFingerprints(BatchIntent intent, RestartedCommit commit) {

@@ -68,6 +68,7 @@ final class ForkPlanner {
         replacedSuffix == null
             ? salvaged.getSequences()
             : replacedSuffix.removeFrom(salvaged.getSequences());
+    RepeatedCommits.readOriginals(salvaged.getCommits(), current.getCommits(), records);
     var merge =
         new SalvageMerge(
             forks,

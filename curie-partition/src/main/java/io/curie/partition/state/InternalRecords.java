@@ -5,9 +5,12 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.Base64;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table of a partition's own metadata. Each record holds an encoded list in {@code field}, and
@@ -58,13 +62,45 @@ record InternalRecords<T>(
   }
 
   List<T> readList(CrdtRecord record) {
-    Value text =
-        record.isPresent()
-            ? RecordBody.fromBytes(record.render(null, List.of())).fields().get(field)
-            : null;
-    return text == null
+    Value text = findValue(record);
+    return text == null ? List.of() : openText(text).readList(decoder);
+  }
+
+  /** Reads a field that {@link #createAddition} has written. */
+  List<T> readSet(CrdtRecord record) {
+    Value set = findValue(record);
+    return set == null
         ? List.of()
-        : new ByteReader(Base64.getDecoder().decode(text.asString())).readList(decoder);
+        : set.asList().stream().map(text -> decoder.apply(openText(text))).toList();
+  }
+
+  private @Nullable Value findValue(CrdtRecord record) {
+    return record.isPresent()
+        ? RecordBody.fromBytes(record.render(null, List.of())).fields().get(field)
+        : null;
+  }
+
+  private static ByteReader openText(Value text) {
+    return new ByteReader(Base64.getDecoder().decode(text.asString()));
+  }
+
+  private static Value encodeText(ByteWriter writer) {
+    return Value.of(Base64.getEncoder().encodeToString(writer.toByteArray()));
+  }
+
+  /** Returns a write that adds {@code element} to a set, whose concurrent writes all remain. */
+  Mutation createAddition(T element, boolean clearsSet) {
+    var writer = new ByteWriter();
+    encoder.accept(element, writer);
+    List<Value> added = List.of(encodeText(writer));
+    FieldEdit edit =
+        clearsSet
+            ? new FieldEdit.Put(
+                field,
+                new TypedValue(TypedValue.Type.SET, Value.from(added)),
+                /* isConcurrent= */ false)
+            : new FieldEdit.EditElements(field, added, List.of());
+    return new Mutation.Edit(List.of(edit), false, Requirement.NONE, Mutation.Protection.NONE);
   }
 
   /** Returns the list in the field {@code name} of the same records. */
@@ -77,7 +113,6 @@ record InternalRecords<T>(
   }
 
   Update.Builder setList(Update.Builder update, List<T> elements) {
-    byte[] bytes = new ByteWriter().writeList(elements, encoder).toByteArray();
-    return update.set(field, Value.of(Base64.getEncoder().encodeToString(bytes)));
+    return update.set(field, encodeText(new ByteWriter().writeList(elements, encoder)));
   }
 }

@@ -1,6 +1,8 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.SetMultimap;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
@@ -9,6 +11,7 @@ import io.curie.crdt.RepeatedEntries;
 import io.curie.crdt.VersionVector;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -17,6 +20,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RepeatedCommits {
   /** The commit's dots have {@code dotActor} in this copy. */
   private record Stored(RestartedCommit commit, int dotActor, List<Long> fingerprints) {
-    RepeatedEntries createEntries(int originalActor) {
+    RepeatedEntries createEntries(int originalActor, long originalFirstSequence) {
       Set<Integer> actors =
           IntStream.concat(IntStream.of(commit.actor()), Actor.streamSalvageActors(commit.actor()))
               .boxed()
@@ -38,12 +42,16 @@ final class RepeatedCommits {
               .collect(ImmutableSet.toImmutableSet()),
           dot -> actors.contains(dot.actor()) && dot.sequence() > commit.commonSequence(),
           originalActor,
-          commit.commonSequence());
+          commit.commonSequence(),
+          originalFirstSequence);
     }
   }
 
   private final PartitionMetadata copy;
   private final Map<RecordKey, Stored> commitsByKey = new HashMap<>();
+
+  /** By the hash of a repeated attempt, the first sequences of its {@link OriginalCommits} here. */
+  private final SetMultimap<Long, Long> originalSequences = HashMultimap.create();
 
   RepeatedCommits(PartitionMetadata copy) {
     this.copy = copy;
@@ -63,9 +71,49 @@ final class RepeatedCommits {
     }
   }
 
+  /** Finds, in each copy, the originals of the commits that either copy has repeated. */
+  static <E extends Exception> void readOriginals(
+      RepeatedCommits salvage, RepeatedCommits cluster, SalvageMerge.RecordSource<E> records)
+      throws E {
+    Set<Long> attemptHashes =
+        Stream.concat(
+                salvage.commitsByKey.values().stream(), cluster.commitsByKey.values().stream())
+            .map(stored -> OriginalCommits.hashAttempt(stored.commit().attempt()))
+            .collect(Collectors.toSet());
+    if (!attemptHashes.isEmpty()) {
+      records.forEachKey(
+          (key, salvaged, existing) -> {
+            if (RestartedCommit.RECORDS.contains(key)) {
+              salvage.addOriginals(salvaged, attemptHashes);
+              cluster.addOriginals(existing, attemptHashes);
+            }
+          });
+    }
+  }
+
+  private void addOriginals(CrdtRecord page, Set<Long> attemptHashes) {
+    for (OriginalCommits.Commit commit : OriginalCommits.readPage(page)) {
+      if (attemptHashes.contains(commit.attemptHash())) {
+        originalSequences.put(commit.attemptHash(), commit.firstSequence());
+      }
+    }
+  }
+
+  /** Returns the first sequence of this copy's commit of the attempt of {@code stored}, or 0. */
+  private long findFirstSequence(Stored stored) {
+    WriteId attempt = stored.commit().attempt();
+    Set<Long> sequences =
+        new HashSet<>(originalSequences.get(OriginalCommits.hashAttempt(attempt)));
+    commitsByKey.values().stream()
+        .filter(each -> each.commit().attempt().equals(attempt))
+        .forEach(each -> sequences.add(each.commit().firstSequence()));
+    return sequences.size() == 1 ? sequences.iterator().next() : 0;
+  }
+
   /** Selects the dots that this salvage loses, or returns null. Of two repetitions it loses one. */
   @Nullable DroppedCommits selectSalvagedDots(RepeatedCommits cluster) {
     return selectDots(
+        cluster,
         (key, stored) -> {
           if (cluster.commitsByKey.containsKey(key)) {
             return OptionalInt.empty();
@@ -85,6 +133,7 @@ final class RepeatedCommits {
   @Nullable DroppedCommits selectExistingDots(
       RepeatedCommits salvage, VersionVector mergedSequences) {
     return selectDots(
+        salvage,
         (_, stored) ->
             salvage.findCommitActor(stored).isPresent()
                 ? OptionalInt.empty()
@@ -93,13 +142,15 @@ final class RepeatedCommits {
 
   /** Selects the commits for which {@code keptActorFinder} finds the actor of another one. */
   private @Nullable DroppedCommits selectDots(
-      BiFunction<RecordKey, Stored, OptionalInt> keptActorFinder) {
+      RepeatedCommits kept, BiFunction<RecordKey, Stored, OptionalInt> keptActorFinder) {
     List<RepeatedEntries> repeated = new ArrayList<>();
     commitsByKey.forEach(
         (key, stored) ->
             keptActorFinder
                 .apply(key, stored)
-                .ifPresent(actor -> repeated.add(stored.createEntries(actor))));
+                .ifPresent(
+                    actor ->
+                        repeated.add(stored.createEntries(actor, kept.findFirstSequence(stored)))));
     return repeated.isEmpty() ? null : new DroppedCommits(repeated);
   }
 

@@ -66,7 +66,12 @@ record SavedParts(Map<String, byte[]> partsByName) {
       new StoredFormat<>("feed_marks", 4, FeedMarksSavedCodec::encode, FeedMarksSavedCodec::decode);
 
   static final StoredFormat<BatchTable.Saved> BATCHES =
-      new StoredFormat<>("batches", 4, BatchTableSavedCodec::encode, BatchTableSavedCodec::decode);
+      new StoredFormat<>(
+          "batches",
+          5,
+          BatchTableSavedCodec::encode,
+          BatchTableSavedCodec::decode,
+          Map.of(4, PartitionMigration::convertBatches));
 
   static final StoredFormat<HistoryLog.Saved> HISTORY =
       new StoredFormat<>(
