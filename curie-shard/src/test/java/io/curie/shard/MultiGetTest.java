@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MultiGetTest {
   private static final List<String> KEYS = List.of("a", "b", "c", "d", "e", "f");
@@ -61,14 +60,33 @@ final class MultiGetTest {
   }
 
   @Test
+  void oneChangingKeyNeedsNoHold() {
+    KEYS.forEach(key -> site.update(key, Update.builder().set("step", 0)));
+    startIncrementChain(KEYS.getFirst());
+
+    for (int round = 0; round < 100; round++) {
+      assertThat(multiGet(KEYS)).doesNotContainNull();
+    }
+
+    assertThat(site.holdAccessCount).isZero();
+  }
+
+  private void startIncrementChain(String key) {
+    Update update = Update.builder().increment("count", 1).build();
+    site.getRouter(0)
+        .submit(new Request.UpdateRecord(TABLE, key, update, null), _ -> startIncrementChain(key));
+  }
+
+  @Test
   void holdsDoNotExpireBehindLargeReads() {
-    assertThat(readChangingKeyBesideLargeReads(Duration.ofNanos(200_000)))
+    assertThat(
+            readChangingKeysBesideLargeReads(Duration.ofNanos(200_000), /* changingKeyCount= */ 3))
         .isInstanceOf(Response.Records.class);
   }
 
   @Test
   void expiredHoldsInAHealthySiteAreReportedAsOverloaded() {
-    assertThat(readChangingKeyBesideLargeReads(Duration.ofMillis(3)))
+    assertThat(readChangingKeysBesideLargeReads(Duration.ofMillis(3), /* changingKeyCount= */ 3))
         .isEqualTo(
             new Response.Failure(
                 ErrorCode.OVERLOADED,
@@ -76,16 +94,20 @@ final class MultiGetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a hold ends after 400 ms, however long its leaders' iterations are",
-      withExceptions = AssertionError.class)
   void changingKeysAreReadOnVerySlowNodes() {
-    assertThat(readChangingKeyBesideLargeReads(Duration.ofMillis(3)))
+    assertThat(readChangingKeysBesideLargeReads(Duration.ofMillis(3), /* changingKeyCount= */ 1))
+        .isInstanceOf(Response.Records.class);
+  }
+
+  @Test
+  void holdsLastAsLongAsSlowNodesNeed() {
+    assertThat(readChangingKeysBesideLargeReads(Duration.ofMillis(1), /* changingKeyCount= */ 3))
         .isInstanceOf(Response.Records.class);
   }
 
   /** Each iteration lasts for {@code recordReadTime} per record that the site has read in it. */
-  private static Response readChangingKeyBesideLargeReads(Duration recordReadTime) {
+  private static Response readChangingKeysBesideLargeReads(
+      Duration recordReadTime, int changingKeyCount) {
     var busySite = new FakeSite(3, 1, 96, 1);
     busySite.areEpochsPaused = true; // The reads of one hold must share an epoch.
     List<String> largeKeys = IntStream.range(0, 60).mapToObj(index -> "large" + index).toList();
@@ -98,7 +120,9 @@ final class MultiGetTest {
 
     List<Response> responses = busySite.submit(0, new Request.MultiGet(TABLE, keys, null));
     while (responses.isEmpty()) {
-      busySite.submit(1, new Request.UpdateRecord(TABLE, keys.getFirst(), increment, null));
+      for (String key : keys.subList(0, changingKeyCount)) {
+        busySite.submit(1, new Request.UpdateRecord(TABLE, key, increment, null));
+      }
       busySite.recordReadCount = 0;
       busySite.scheduler.runTasks();
       busySite.pauseFor(recordReadTime.multipliedBy(busySite.recordReadCount).plusMillis(10));

@@ -5,6 +5,7 @@ import static io.curie.simulator.BatchScript.createUpdate;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -15,8 +16,11 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -194,6 +198,41 @@ final class AtomicBatchTest {
 
     assertThat(List.of(run.batches, run.reads))
         .allSatisfy(outcomes -> assertThat(outcomes.maxNanos).isLessThan(2_000_000_000));
+  }
+
+  @Test
+  void waitingBatchKeepsItsPriorityAcrossChangesOfTheCatalog() {
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(60_000_000));
+    Map<RecordKey, Long> prioritiesByOwnKey = new HashMap<>();
+    List<RecordKey> changedKeys = new ArrayList<>();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof RequestMessage.Call call
+                  && call.request() instanceof ReplicaRequest.ClaimKeys claim) {
+                for (RecordKey key : claim.keys()) {
+                  if (key.getKey().startsWith("own")
+                      && prioritiesByOwnKey.merge(key, claim.priority(), Math::min)
+                          != claim.priority()) {
+                    changedKeys.add(key);
+                  }
+                }
+              }
+            });
+    for (int index = 0; index < 30; index++) {
+      List<String> batchKeys = List.of("a", "b", "own" + index);
+      sites.cluster.submit(0, BatchScript.createIncrements(null, batchKeys), _ -> {});
+    }
+
+    for (int index = 0; index < 5; index++) {
+      sites.call(1, new Request.PutTable("other" + index, false));
+    }
+    sites.cluster.awaitResponses();
+
+    assertThat(prioritiesByOwnKey).hasSizeGreaterThan(5);
+    assertThat(changedKeys).isEmpty();
   }
 
   @Test

@@ -17,8 +17,8 @@ import java.util.Set;
  * they have a lock. So there is no starvation and no deadlock.
  */
 public final class WriteHolds {
-  /** Ends the hold of a reader that has failed. A reader that is merely slow has to retry. */
-  private static final Duration TIMEOUT = Duration.ofMillis(400);
+  /** Ends the hold of a reader that has failed. One that is merely slow retries with more time. */
+  public static final Duration FIRST_TIMEOUT = Duration.ofMillis(400);
 
   private record Hold(long priority, Set<RecordKey> keys, List<DeferredWrite> writes) {}
 
@@ -44,9 +44,9 @@ public final class WriteHolds {
   }
 
   /** {@code priority} is the multi-get's in the {@link BatchQueue}. */
-  public void addHold(long holdId, long priority, List<RecordKey> keys) {
+  public void addHold(long holdId, long priority, List<RecordKey> keys, Duration timeout) {
     holds.putIfAbsent(holdId, new Hold(priority, Set.copyOf(keys), new ArrayList<>()));
-    scheduler.schedule(TIMEOUT, () -> releaseHold(holdId));
+    scheduler.schedule(timeout, () -> releaseHold(holdId));
   }
 
   public boolean hasHold(long holdId) {

@@ -39,6 +39,9 @@ public final class BatchCoordinator {
   /** After this time an attempt without all votes frees its keys and its epoch. */
   private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A gateway may wait this long for the catalog before it sends a batch again. */
+  private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(4);
+
   private record Recovery(int partition, WriteId attempt) {}
 
   private final SiteClient siteClient;
@@ -49,6 +52,7 @@ public final class BatchCoordinator {
   /** The attempts whose votes, abort or first commits are in flight. */
   private final Map<WriteId, BatchAttempt> runningAttempts = new HashMap<>();
 
+  private final Map<WriteId, Long> keptPriorities = new HashMap<>();
   private final Set<Recovery> recoveries = new HashSet<>();
   private WriteId.@Nullable Group attemptSource;
   private long attemptCount;
@@ -114,8 +118,16 @@ public final class BatchCoordinator {
     leader.getQueue().claimKeys(request.priority(), request.keys(), onResult);
   }
 
-  long createPriority() {
-    return priorities.createPriority();
+  /** Returns the priority that {@link #keepPriority} has stored, or else a new one. */
+  long takePriority(WriteId batchId) {
+    Long priority = keptPriorities.remove(batchId);
+    return priority == null ? priorities.createPriority() : priority;
+  }
+
+  /** Lets a batch that its gateway must check again return to its position in the queues. */
+  void keepPriority(WriteId batchId, long priority) {
+    keptPriorities.put(batchId, priority);
+    siteClient.schedule(RESEND_TIMEOUT, () -> keptPriorities.remove(batchId));
   }
 
   WriteId createAttemptId() {

@@ -68,7 +68,7 @@ final class BatchRun {
     this.records = records;
     this.callback = callback;
     deadlineNanos = siteClient.getDeadlineNanos(Duration.ofNanos(request.maxQueueNanos()));
-    priority = coordinator.createPriority();
+    priority = coordinator.takePriority(request.batchId());
     for (int index = 0; index < request.writes().size(); index++) {
       WriteCommand write = request.writes().get(index);
       partsByPartition
@@ -214,8 +214,12 @@ final class BatchRun {
   }
 
   private void sendReply(ReplicaReply reply) {
-    // A prepare replaces its claim.
-    if (hasClaims && !(reply instanceof ReplicaReply.Written)) {
+    if (reply instanceof ReplicaReply.Failed(Failure failure)
+        && failure.equals(ApplyResult.EPOCH_REFUSED)) {
+      // The gateway sends the batch again at once, and it keeps its claims until then.
+      coordinator.keepPriority(request.batchId(), priority);
+    } else if (hasClaims && !(reply instanceof ReplicaReply.Written)) {
+      // A prepare replaces its claim.
       partsByPartition.keySet().forEach(partition -> sendClaim(partition, List.of(), _ -> {}));
     }
     callback.accept(reply);

@@ -1,6 +1,7 @@
 package io.curie.shard.record;
 
 import io.curie.crdt.VersionVector;
+import io.curie.partition.leader.WriteHolds;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.shard.rpc.CallClient;
@@ -31,8 +32,13 @@ final class HeldRead {
    *
    * @param version the vector of the newest epoch that the attempt has seen
    * @param failure an error that a retry would not avoid
+   * @param nextHoldTimeout the time that the holds of a retry need
    */
-  record Outcome(boolean isConsistent, VersionVector version, @Nullable Failure failure) {}
+  record Outcome(
+      boolean isConsistent,
+      VersionVector version,
+      @Nullable Failure failure,
+      Duration nextHoldTimeout) {}
 
   private record Hold(Address leader, ReadRecords read) {}
 
@@ -45,6 +51,10 @@ final class HeldRead {
   private @Nullable Failure failure;
   private boolean isConsistent = true;
   private int pendingCallCount;
+  private long firstHoldNanos;
+
+  /** Whether each node has granted its hold and answered its read, or has named the leader. */
+  private boolean hasAllAnswers = true;
 
   /**
    * Creates an attempt.
@@ -64,7 +74,7 @@ final class HeldRead {
   }
 
   /** Runs {@code reads}, of which there is one per partition, in turn with the batches. */
-  void start(List<ReadRecords> reads, long priority) {
+  void start(List<ReadRecords> reads, long priority, Duration holdTimeout) {
     pendingCallCount = reads.size();
     for (ReadRecords read : reads) {
       int partition = read.keys().getFirst().partition();
@@ -74,15 +84,21 @@ final class HeldRead {
               partition,
               read.keys().stream().map(PartitionKey::key).toList(),
               read.holdId(),
-              priority);
+              priority,
+              holdTimeout.toNanos());
       callLeader(
           leader,
           request,
           reply -> {
             if (reply instanceof ReplicaReply.WritesHeld) {
+              firstHoldNanos = holds.isEmpty() ? getNowNanos() : firstHoldNanos;
               holds.add(new Hold(leader, read));
             } else {
               siteClient.selector().reportLeaderMiss(partition, leader, reply);
+              hasAllAnswers &=
+                  reply instanceof ReplicaReply.NotLeader(int node)
+                      && node >= 0
+                      && node != leader.node();
               recordRefusal(reply);
             }
             if (--pendingCallCount == 0) {
@@ -110,6 +126,8 @@ final class HeldRead {
         failure = onRecords.apply(read, records);
       }
     } else {
+      // A leader whose hold has expired gives this reply.
+      hasAllAnswers &= reply instanceof ReplicaReply.TimedOut;
       recordRefusal(reply);
     }
     pendingCallCount--;
@@ -125,8 +143,24 @@ final class HeldRead {
 
   private void finishIfDone() {
     if (pendingCallCount == 0) {
-      callback.accept(new Outcome(isConsistent, version == null ? knownVersion : version, failure));
+      callback.accept(
+          new Outcome(
+              isConsistent,
+              version == null ? knownVersion : version,
+              failure,
+              computeNextHoldTimeout()));
     }
+  }
+
+  /** A failed leader must not make the others defer their writes for longer. */
+  private Duration computeNextHoldTimeout() {
+    long neededNanos = hasAllAnswers && !holds.isEmpty() ? 2 * (getNowNanos() - firstHoldNanos) : 0;
+    return Duration.ofNanos(
+        Math.clamp(neededNanos, WriteHolds.FIRST_TIMEOUT.toNanos(), CALL_TIMEOUT.toNanos()));
+  }
+
+  private long getNowNanos() {
+    return siteClient.getDeadlineNanos(Duration.ZERO);
   }
 
   private void callLeader(Address leader, ReplicaRequest request, Consumer<ReplicaReply> onReply) {

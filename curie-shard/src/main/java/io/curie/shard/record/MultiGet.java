@@ -1,10 +1,12 @@
 package io.curie.shard.record;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.BatchPriorities;
+import io.curie.partition.leader.WriteHolds;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -36,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  * Reads records that are causally consistent with each other.
  *
  * <p>It reads all keys, then checks that none has changed. If so, all values held together at the
- * instant between the two rounds, and the site's state is causally closed at every instant. Keys
- * that keep changing get a {@link HeldRead} instead.
+ * instant between the two rounds, and the site's state is causally closed at every instant. If a
+ * retry finds changes in only one partition, its read of that partition is such an instant, and it
+ * checks only that the others have not changed since the previous attempt. Keys that keep changing
+ * in several partitions get a {@link HeldRead} instead.
  */
 public final class MultiGet {
   private static final int OPTIMISTIC_ATTEMPT_COUNT = 2;
@@ -60,9 +64,13 @@ public final class MultiGet {
   private final Map<PartitionKey, StampedRecord> results = new HashMap<>();
   private int attemptCount;
 
+  /** The stamps that the last optimistic attempt has read. */
+  private Map<PartitionKey, RecordStamp> lastStamps = Map.of();
+
   /** Its age among the batches, from its first held read on, or 0. */
   private long priority;
 
+  private Duration holdTimeout = WriteHolds.FIRST_TIMEOUT;
   private VersionVector knownVersion = VersionVector.EMPTY;
 
   public MultiGet(
@@ -122,12 +130,21 @@ public final class MultiGet {
       respond(); // One partition is read in one step, and a snapshot does not change.
       return;
     }
+    Map<PartitionKey, RecordStamp> previousStamps = lastStamps;
+    lastStamps = Map.copyOf(Maps.transformValues(results, StampedRecord::stamp));
+    BitSet changedPartitions = findChangedPartitions(previousStamps);
+    boolean hasOneChange = changedPartitions.cardinality() == 1 && !hasLock;
+    Map<PartitionKey, RecordStamp> stamps = hasOneChange ? previousStamps : lastStamps;
+    var checkedPartitions = (BitSet) partitions.clone();
+    if (hasOneChange) {
+      checkedPartitions.andNot(changedPartitions);
+    }
     Scatter.start(
         siteClient,
         reservation,
-        partitions,
+        checkedPartitions,
         ReplicaReply.Checked.class,
-        this::createCheck,
+        subset -> createCheck(subset, stamps),
         checks -> {
           if (checks.stream().allMatch(check -> check.reply().isUnchanged())) {
             respond();
@@ -138,6 +155,17 @@ public final class MultiGet {
           }
         },
         callback);
+  }
+
+  private BitSet findChangedPartitions(Map<PartitionKey, RecordStamp> previousStamps) {
+    var changed = new BitSet();
+    previousStamps.forEach(
+        (key, stamp) -> {
+          if (!stamp.equals(getResult(key).stamp())) {
+            changed.set(key.partition());
+          }
+        });
+    return changed;
   }
 
   private void skipToHeldRead() {
@@ -167,7 +195,7 @@ public final class MultiGet {
                         group, request.fields(), request.omitsContext(), holdId))
             .toList();
     new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead)
-        .start(reads, priority);
+        .start(reads, priority, holdTimeout);
   }
 
   private @Nullable Failure tryAddResults(
@@ -182,11 +210,12 @@ public final class MultiGet {
   private void onHeldRead(HeldRead.Outcome outcome) {
     boolean hasNewEpoch = !outcome.version().equals(knownVersion);
     knownVersion = outcome.version();
+    holdTimeout = outcome.nextHoldTimeout();
     if (outcome.failure() != null) {
       callback.accept(outcome.failure());
     } else if (outcome.isConsistent()) {
       respond();
-    } else if (hasNewEpoch) {
+    } else if (hasNewEpoch || holdTimeout.compareTo(WriteHolds.FIRST_TIMEOUT) > 0) {
       // The keys are known to change, so only another held read is likely to succeed.
       skipToHeldRead();
     } else {
@@ -202,11 +231,11 @@ public final class MultiGet {
         ReplicaRequest.ReadRecords.NO_HOLD);
   }
 
-  private ReplicaRequest createCheck(BitSet subset) {
+  private ReplicaRequest createCheck(BitSet subset, Map<PartitionKey, RecordStamp> stampsByKey) {
     List<PartitionKey> selectedKeys = selectKeys(subset);
     List<RecordStamp> stamps = new ArrayList<>(selectedKeys.size());
     for (PartitionKey key : selectedKeys) {
-      stamps.add(getResult(key).stamp());
+      stamps.add(Objects.requireNonNull(stampsByKey.get(key)));
     }
     return new ReplicaRequest.CheckRecords(selectedKeys, stamps);
   }

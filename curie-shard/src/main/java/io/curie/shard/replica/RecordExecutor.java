@@ -29,6 +29,7 @@ import io.curie.shard.rpc.ReplicaReply.StampedRecord;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplyLimits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -251,7 +252,11 @@ public final class RecordExecutor {
       callback.accept(createNotLeader(request.partition()));
       return;
     }
-    holds.addHold(request.holdId(), request.priority(), request.keys());
+    holds.addHold(
+        request.holdId(),
+        request.priority(),
+        request.keys(),
+        Duration.ofNanos(request.timeoutNanos()));
     awaitUnlocks(
         replica,
         request.keys().stream().filter(key -> replica.findLockWaiters(key) != null).iterator(),

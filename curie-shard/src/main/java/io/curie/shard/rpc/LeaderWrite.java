@@ -123,8 +123,10 @@ public final class LeaderWrite {
         }
         callback.accept(new Response.Written(version));
       }
-      case ReplicaReply.Failed(Failure failure) when failure.equals(ApplyResult.EPOCH_REFUSED) ->
-          command.handleOutdatedChecks();
+      case ReplicaReply.Failed(Failure failure) when failure.equals(ApplyResult.EPOCH_REFUSED) -> {
+        deadline.recordReply(reply);
+        command.handleOutdatedChecks();
+      }
       case ReplicaReply.Failed(Failure failure)
           when mayBeApplied && failure.code() == ErrorCode.OVERLOADED && !deadline.hasPassed() ->
           // Only an attempt that enters the log learns the outcome of the earlier one.

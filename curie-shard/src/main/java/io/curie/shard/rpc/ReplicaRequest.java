@@ -124,7 +124,12 @@ public sealed interface ReplicaRequest {
 
   /** Asks the leader to defer later writes to {@code keys}; {@link ReplicaReply.WritesHeld}. */
   @Tag(19)
-  record HoldWrites(int partition, List<RecordKey> keys, @Fixed long holdId, @Fixed long priority)
+  record HoldWrites(
+      int partition,
+      List<RecordKey> keys,
+      @Fixed long holdId,
+      @Fixed long priority,
+      long timeoutNanos)
       implements ReplicaRequest {}
 
   /**

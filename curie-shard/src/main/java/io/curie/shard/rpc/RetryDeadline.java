@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.partition.state.ApplyResult;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
 import java.time.Duration;
@@ -23,7 +24,9 @@ final class RetryDeadline {
   }
 
   void recordReply(ReplicaReply reply) {
-    if (reply instanceof ReplicaReply.TimedOut) {
+    if (reply instanceof ReplicaReply.TimedOut
+        || (reply instanceof ReplicaReply.Failed(Failure failure)
+            && failure.equals(ApplyResult.EPOCH_REFUSED))) {
       majorityLiveUntilNanos = siteClient.getDeadlineNanos(EVIDENCE_LIFETIME);
     }
   }
