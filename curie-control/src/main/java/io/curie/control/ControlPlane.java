@@ -165,6 +165,10 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportScrub(status);
   }
 
+  public void reportPurgeWaiting(boolean isWaiting) {
+    coordinatorClient.reportPurgeWaiting(isWaiting);
+  }
+
   public void reportHost(HostStatus status) {
     coordinatorClient.reportHost(status);
   }

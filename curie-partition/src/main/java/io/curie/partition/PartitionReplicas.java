@@ -12,6 +12,8 @@ import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.SpoolDrainer;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.SweepPacer;
 import io.curie.partition.purge.FormerValues;
 import io.curie.partition.purge.Purger;
@@ -56,6 +58,10 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   private List<StoppedReplica> stoppedReplicas = List.of();
   private final Set<Integer> damagedPartitions = new HashSet<>();
   private boolean isOmittingDamagedReplicas;
+
+  /** Whether the present catch-up has kept {@link #isPurged} from confirming an erasure. */
+  private boolean isPurgeCheckWaiting;
+
   private IntConsumer changeListener = _ -> {};
 
   /** {@code groupStopper} calls {@link GroupHost#stop}. */
@@ -77,23 +83,32 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
 
-  public void start() {
+  /** {@code purgeListener} is told periodically whether a purge waits for a catch-up. */
+  public void start(Consumer<Boolean> purgeListener) {
     services.epochs().addReleaseListener(this::updateLeaders);
     services.epochs().addListener(this::learnEpoch);
     services
         .environment()
         .scheduler()
         .repeat(Duration.ofMinutes(1), services.snapshots()::closeEndedSnapshots);
-    services.environment().scheduler().repeat(HEARTBEAT_PERIOD, this::runPeriodicTasks);
+    services
+        .environment()
+        .scheduler()
+        .repeat(HEARTBEAT_PERIOD, () -> runPeriodicTasks(purgeListener));
   }
 
-  private void runPeriodicTasks() {
+  private void runPeriodicTasks(Consumer<Boolean> purgeListener) {
     replicas.values().forEach(PartitionReplica::runPeriodicTasks);
-    spoolDrainer.poll(
+    List<StagedRowsView> rows =
         replicas.values().stream()
             .filter(PartitionReplica::isIntact)
             .map(replica -> replica.getState().getRows())
-            .toList());
+            .toList();
+    spoolDrainer.poll(rows);
+    boolean hasCatchUp = rows.stream().anyMatch(each -> each.getPhase() != StagedRows.Phase.IDLE);
+    isPurgeCheckWaiting &= hasCatchUp;
+    purgeListener.accept(
+        hasCatchUp && (isPurgeCheckWaiting || services.purges().countPartitions() > 0));
   }
 
   private void updateLeaders() {
@@ -285,6 +300,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   @Override
   public boolean isPurged(int partition, RecordKey key) {
     PartitionView state = findState(partition);
+    isPurgeCheckWaiting |= state != null && state.getRows().getPhase() != StagedRows.Phase.IDLE;
     return !services.purges().contains(partition, key)
         && (state == null
             ? get(partition) == null

@@ -42,7 +42,6 @@ public record ShardServices(
         statusPacer,
         outbox,
         admissionBudget,
-        rowWindows.getHistoryWindows(),
-        purges);
+        rowWindows.getHistoryWindows());
   }
 }

@@ -10,8 +10,10 @@ import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +55,7 @@ final class AsOfTest {
     sites.heal();
     sites.runSeconds(10);
     assertThat(queryOpenCases().keys()).containsExactly("case-1");
+    retireFormerIncarnations();
     assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
   }
 
@@ -117,6 +120,7 @@ final class AsOfTest {
     sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
     assertThat(sites.cluster.startNodes()).isTrue();
     sites.runSeconds(5);
+    retireFormerIncarnations();
     sites.isolate(2);
     sites.cluster.getNodes(0).forEach(SimulatedNode::kill);
     assertThat(sites.cluster.startNodes()).isTrue();
@@ -167,6 +171,57 @@ final class AsOfTest {
 
     assertThat(queryOpenCases().asOfMillis().get("site1"))
         .isBetween(writeMillis - 4000, writeMillis);
+  }
+
+  @Test
+  void twoFastClocksAmongFiveClaimNoWriteOfALaterSplit() {
+    sites = new ScriptedCluster(1, 5, Tuning.DEFAULT);
+    sites.runSeconds(3);
+    List<SimulatedNode> fastNodes =
+        Stream.of(0, 1).flatMap(site -> sites.cluster.getNodes(site).stream()).toList();
+    fastNodes.forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+    sites.runSeconds(5);
+    sites.isolate(1);
+    sites.runSeconds(2);
+    fastNodes.forEach(node -> node.setClockOffset(Duration.ZERO));
+    long writeMillis = writeInSite1();
+    sites.runSeconds(10);
+
+    assertThat(queryOpenCases().asOfMillis().get("site1"))
+        .isBetween(writeMillis - 6000, writeMillis);
+  }
+
+  @Test
+  void rebuiltSiteClaimsNoSalvagedWriteBeforeTheRejoin() {
+    sites.runSeconds(3);
+    sites.isolate(1);
+    sites.runSeconds(1);
+    long writeMillis = writeInSite1();
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Salvage salvage = backups.createSalvage(1);
+    sites.cluster.wipeSite(1);
+    sites.heal();
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.runSeconds(10);
+    assertThat(queryOpenCases().keys()).isEmpty();
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isLessThan(writeMillis);
+    assertThat(new SiteOperator(sites, 0).getStatus("peers", 0, "lag_ms").asLong())
+        .isLessThan(4000);
+
+    backups.rejoin(1, salvage);
+    sites.runSeconds(5);
+
+    assertThat(queryOpenCases().keys()).containsExactly("case-1");
+    assertThat(queryOpenCases().asOfMillis().get("site1")).isGreaterThan(getWallMillis() - 4000);
+  }
+
+  private void retireFormerIncarnations() {
+    var operator = new SiteOperator(sites, 0);
+    Map<String, Value> site = operator.execute("site.describe", Map.of("name", "site1"));
+    List<Value> actors = new ArrayList<>(site.get("actors").asList());
+    actors.removeAll(site.get("running_actors").asList());
+    operator.execute("site.retire", Map.of("actors", actors));
+    sites.runSeconds(5);
   }
 
   private void wipeAndRetireSite1() {

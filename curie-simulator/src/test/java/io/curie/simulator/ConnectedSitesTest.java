@@ -2,11 +2,14 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.coordinator.PeerUpdate;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Any two sites that are connected, directly or through others, keep admitting each other's writes,
@@ -32,6 +36,7 @@ final class ConnectedSitesTest {
 
   private static final long LARGE_HEAP_BYTES = 128 << 20;
   private static final int KEY_COUNT = 200;
+  private static final int LATER_KEY_COUNT = 20;
 
   private ScriptedCluster sites;
   private int probeCount;
@@ -172,6 +177,171 @@ final class ConnectedSitesTest {
     assertThat(stall.asMap().get("cause")).isEqualTo(Value.of("neighbor"));
   }
 
+  /** The leader has purged the key before the transfer, which the returning follower then meets. */
+  @Test
+  void purgeOfAFollowerEndsATransferWhoseSourceIsUnreachable() {
+    startSites(1, 2, 32);
+    writeInSplit(1);
+    sites.update(0, "erased", Update.builder().set("status", "open"));
+    SimulatedNode leader = new BatchScript(sites, 1).getLeader(0, "erased");
+    SimulatedNode follower =
+        sites.cluster.getNodes(0).stream().filter(node -> node != leader).findFirst().orElseThrow();
+    follower.crash();
+    sites.call(0, new Request.EraseRecord(Schema.TABLE, "erased", null));
+    sites.runSeconds(20);
+    sites.heal();
+    new RowObserver(sites, 0).awaitRows(KEY_COUNT / 2);
+    sites.isolate(1);
+    follower.start();
+    sites.runSeconds(90);
+
+    Map<String, ?> key = Map.of("table", Schema.TABLE, "key", "erased");
+    assertThat(new SiteOperator(sites, 0).execute("erasure.status", key))
+        .containsEntry("state", Value.of("purged"));
+  }
+
+  @Test
+  void transferWhoseSourceIsUnreachableDoesNotKeepAFinishedPurgeUnconfirmed() {
+    startSites(1, 2, 32);
+    writeInSplit(1);
+    sites.update(0, "erased", Update.builder().set("status", "open"));
+    sites.call(0, new Request.EraseRecord(Schema.TABLE, "erased", null));
+    sites.runSeconds(30);
+    sites.heal();
+    new RowObserver(sites, 0).awaitRows(KEY_COUNT / 2);
+    sites.isolate(1);
+    sites.runSeconds(60);
+    var operator = new SiteOperator(sites, 0);
+    Map<String, ?> key = Map.of("table", Schema.TABLE, "key", "erased");
+    operator.execute("erasure.status", key);
+
+    sites.runSeconds(30);
+
+    assertThat(operator.execute("erasure.status", key)).containsEntry("state", Value.of("purged"));
+  }
+
+  /** The first pin has writes of site 1 that site 0 lacks, because its streams stall briefly. */
+  @Test
+  void shortStallOfALiveStreamDoesNotLastForAWholeTransfer() {
+    startSites(1, 3, 32);
+    writeInSplit(2);
+    sites.heal();
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    startLoad(1, Duration.ofMillis(100));
+    Runnable endDelay =
+        network.addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 2 && to.site() == 0, StreamMessage.class, 1, 0, 0, 0));
+    var rows = new RowObserver(sites, 0);
+    sites.runSeconds(5);
+    Runnable endStall =
+        network.addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 1 && to.site() == 0,
+                StreamMessage.Batch.class,
+                1,
+                0,
+                0,
+                0));
+    endDelay.run();
+    sites.runSeconds(1.5);
+    endStall.run();
+    sites.runSeconds(2);
+
+    long lagMillis = measureLagMillis(1, 0);
+    assertThat(lagMillis).isLessThan(2000);
+    assertThat(rows.catchUpIds).hasSize(1);
+    assertThat(rows.isAdmitted()).isFalse();
+  }
+
+  /** The links are so long that the end of a chain always trails its start by several epochs. */
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 100, 250})
+  void stalledNeighborDelaysNoStreamLongAfterItsReplay(int delayMillis) {
+    startSites(1, 3, 64 << 10);
+    sites
+        .cluster
+        .getNetwork()
+        .setExtraDelay((from, to) -> from.site() != to.site(), Duration.ofMillis(delayMillis));
+    startLoad(Duration.ofMillis(100));
+    sites.runSeconds(3);
+    sites.isolate(0);
+    sites.runSeconds(10);
+    connect((from, to) -> Math.abs(from - to) == 1);
+    sites.runSeconds(30);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(new LinkFault((_, to) -> to.site() == 2, StreamMessage.Batch.class, 1, 0, 0, 0));
+    sites.runSeconds(1);
+
+    long lagMillis = measureLagMillis(0, 1);
+    assertThat(lagMillis).isLessThan(2000);
+  }
+
+  @Test
+  void lossOfTheNextPinDiscardsNoStagedRound() {
+    RowObserver rows = loseSourceInSecondRound(/* secondRoundRowCount= */ 0);
+
+    assertThat(rows.catchUpIds).hasSize(1);
+  }
+
+  @Test
+  void lossOfTheSourceWithinTheNextRoundConverges() {
+    loseSourceInSecondRound(/* secondRoundRowCount= */ 3);
+    sites.heal();
+    assertThat(sites.cluster.startNodes()).isTrue();
+
+    assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT + LATER_KEY_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rows of the lost pin are joined to those of the staged round, so all are discarded",
+      withExceptions = AssertionError.class)
+  void lossOfTheSourceWithinTheNextRoundDiscardsNoStagedRound() {
+    RowObserver rows = loseSourceInSecondRound(/* secondRoundRowCount= */ 3);
+
+    assertThat(rows.catchUpIds).hasSize(1);
+  }
+
+  /** Only site 0 gets the second pin before the source is lost, and site 1 admits the first. */
+  private RowObserver loseSourceInSecondRound(int secondRoundRowCount) {
+    startSites(1, 3, 32);
+    writeInSplit(2);
+    var rows = new RowObserver(sites, 0);
+    sites.heal();
+    rows.awaitRows(KEY_COUNT / 2);
+    BiPredicate<Address, Address> isLate =
+        (from, to) -> from.site() == 2 && to.site() == 1 && rows.keys.size() >= KEY_COUNT - 2;
+    sites.cluster.getNetwork().addFault(new LinkFault(isLate, PeerUpdate.class, 1, 0, 0, 0));
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault((from, _) -> from.site() == 2, StreamMessage.Batch.class, 1, 0, 0, 0));
+    for (int index = 0; index < LATER_KEY_COUNT; index++) {
+      sites.update(2, "later-" + index, Update.builder().set("note", "x".repeat(2100)));
+    }
+    rows.awaitRound(2);
+    rows.awaitRows(KEY_COUNT + secondRoundRowCount);
+    sites.cluster.getNodes(2).forEach(SimulatedNode::crash);
+    sites.runSeconds(90);
+    assertThat(List.of(0, 1)).allSatisfy(site -> assertThat(sites.scan(site)).hasSize(KEY_COUNT));
+    return rows;
+  }
+
+  /** Returns the time after which a new write of {@code origin} is visible in {@code site}. */
+  private long measureLagMillis(int origin, int site) {
+    String key = "probe-" + probeCount++;
+    sites.update(origin, key, Update.builder().set("status", "open"));
+    long startNanos = sites.cluster.getEvents().getNowNanos();
+    for (int count = 0; count < 600 && sites.get(site, key) == null; count++) {
+      sites.runSeconds(0.1);
+    }
+    return Duration.ofNanos(sites.cluster.getEvents().getNowNanos() - startNanos).toMillis();
+  }
+
   private void startSites(int seed, int siteCount, int chunkBytes) {
     sites =
         new ScriptedCluster(
@@ -225,6 +395,11 @@ final class ConnectedSitesTest {
   private void startLoad(Duration interval) {
     listSites().forEach(site -> submitUpdate(site, "busy", Update.builder().increment("count", 1)));
     sites.cluster.getEvents().schedule(interval, () -> startLoad(interval));
+  }
+
+  private void startLoad(int site, Duration interval) {
+    submitUpdate(site, "busy", Update.builder().increment("count", 1));
+    sites.cluster.getEvents().schedule(interval, () -> startLoad(site, interval));
   }
 
   /** Writes 400 KB in one or two epochs. */

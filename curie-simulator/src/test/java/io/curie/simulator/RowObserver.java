@@ -27,6 +27,7 @@ final class RowObserver implements SimulatedNetwork.Observer {
   private final EventQueue events;
   private final int site;
   private boolean isAdmitted;
+  private int listedRound;
 
   RowObserver(ScriptedCluster sites, int site) {
     this.site = site;
@@ -51,6 +52,7 @@ final class RowObserver implements SimulatedNetwork.Observer {
     } else if (message instanceof Announcement announcement) {
       CatchUp catchUp = announcement.epoch().catchUp();
       isAdmitted |= catchUp != null && catchUp.isAdmitted();
+      listedRound = catchUp == null ? listedRound : catchUp.round().number();
     }
   }
 
@@ -60,6 +62,11 @@ final class RowObserver implements SimulatedNetwork.Observer {
 
   void awaitRows(int rowCount) {
     runUntil(() -> keys.size() >= rowCount);
+  }
+
+  /** Runs until an epoch lists the pin of round {@code number}, before any of its rows. */
+  void awaitRound(int number) {
+    runUntil(() -> listedRound >= number);
   }
 
   void awaitAdmission() {

@@ -60,6 +60,20 @@ public record CatchUp(
     return new CatchUp(id, sourceSite, number, epoch.vector(), after, round);
   }
 
+  /**
+   * Returns this staged round, to be listed again in place of its successor, whose pin is lost. It
+   * brings no row, and only a partition that has no row of that successor stages it.
+   */
+  public CatchUp toFallback() {
+    var fallback = new Round(round.number(), -round.pinId(), round.termIds());
+    return new CatchUp(id, sourceSite, admittedEpoch, vectorBefore, vectorAfter, fallback);
+  }
+
+  /** The pins of other sites have positive ids. */
+  public boolean isFallback() {
+    return !isRestore() && pinId() < 0;
+  }
+
   public boolean isAdmitted() {
     return admittedEpoch != 0;
   }

@@ -23,7 +23,6 @@ import java.util.List;
  * @param catchUpSourceSite -1, or a site that has deltas which no stream can supply
  * @param hasCatchUpState whether it receives a catch-up, or still discards the rows of an aborted
  *     one
- * @param isPurgeWaiting whether a purge of the leader's shard waits for the end of that state
  * @param stagedPinId the pin whose rows are completely and durably staged, or 0
  * @param appliedCatchUpId the last catch-up that is completely applied, or 0
  * @param lostPinId a pin from which the source cannot send, or 0
@@ -51,7 +50,6 @@ public record PartitionProgress(
     boolean hasWork,
     @Biased int catchUpSourceSite,
     boolean hasCatchUpState,
-    boolean isPurgeWaiting,
     long stagedPinId,
     long appliedCatchUpId,
     long lostPinId,

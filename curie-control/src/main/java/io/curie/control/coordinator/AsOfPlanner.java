@@ -19,11 +19,14 @@ import java.util.stream.Stream;
  * Computes {@link Epoch#asOfMillis}. Each site tells the others the times of its own last epoch,
  * and they adopt a site's time once they have all that the sender had of that site. A sender also
  * converts each time to the recipient's clock, and the earlier one counts, so a fast clock claims
- * no later write.
+ * no later write. Nor do two, if most of the sites have a correct one.
  */
 final class AsOfPlanner {
   /** Beyond this many claims of one sender about one site, the newest replaces its predecessor. */
   private static final int MAX_PENDING_CLAIM_COUNT = 1024;
+
+  /** Covers the delay of the updates that tell the other sites' clocks. */
+  private static final long CLOCK_TOLERANCE_MILLIS = 1000;
 
   private record ClaimSource(int senderSite, int site) {}
 
@@ -40,6 +43,9 @@ final class AsOfPlanner {
 
   /** By site, the latest {@link Claim#monotonicMillis} that this term has adopted. */
   private final Map<Integer, Long> adoptedMonotonicMillis = new HashMap<>();
+
+  /** By site, the latest time that this term has not adopted only for lack of a retirement. */
+  private final Map<Integer, Long> withheldMillis = new HashMap<>();
 
   /** By the number of an epoch that this term has planned, its times by the monotonic clock. */
   private final Map<Long, List<Long>> monotonicMillisByEpoch = new HashMap<>();
@@ -75,6 +81,7 @@ final class AsOfPlanner {
     VersionVector vector = update.vector().with(update.actor(), update.getEpoch() - 1);
     PeerUpdate.AsOf asOf = update.asOf();
     long wallMillis = environment.clock().getWallMillis();
+    long leadMillis = computeClockLeadMillis(wallMillis);
     for (int site = 0;
         site < Math.min(asOf.millis().size(), asOf.recipientMillis().size());
         site++) {
@@ -83,7 +90,7 @@ final class AsOfPlanner {
           new Claim(
               update.actor(),
               selectSite(vector, site),
-              Math.min(asOf.millis().get(site), localMillis),
+              Math.min(asOf.millis().get(site), localMillis - leadMillis),
               convertToMonotonicMillis(localMillis, wallMillis));
       Deque<Claim> claims =
           pendingClaims.computeIfAbsent(
@@ -119,7 +126,11 @@ final class AsOfPlanner {
             // An incarnation cannot know whether it had predecessors.
             boolean isComplete =
                 source.site() != source.senderSite() || state.isComplete(claim.senderActor());
-            if (isComplete && source.site() < asOfMillis.size()) {
+            if (isComplete
+                && source.site() == source.senderSite()
+                && hasOpenPredecessor(claim.senderActor(), vector)) {
+              withheldMillis.merge(source.site(), claim.millis(), Math::max);
+            } else if (isComplete && source.site() < asOfMillis.size()) {
               asOfMillis.set(
                   source.site(), Math.max(asOfMillis.get(source.site()), claim.millis()));
               adoptedMonotonicMillis.merge(source.site(), claim.monotonicMillis(), Math::max);
@@ -138,6 +149,36 @@ final class AsOfPlanner {
                         adoptedMonotonicMillis.getOrDefault(site, Long.MIN_VALUE)))
             .toList());
     return asOfMillis.stream().map(millis -> Math.min(millis, wallMillis)).toList();
+  }
+
+  /**
+   * Returns the time up to which the running incarnation of {@code site} has replicated, if {@link
+   * Epoch#asOfMillis} may lack it, or else 0.
+   */
+  long getWithheldMillis(int site) {
+    return withheldMillis.getOrDefault(site, 0L);
+  }
+
+  /** Until its retirement, a rejoin can bring more writes of such an incarnation. */
+  private boolean hasOpenPredecessor(int actor, VersionVector vector) {
+    return listOtherIncarnations(actor, vector)
+        .anyMatch(other -> !state.getEpoch().closedActors().contains(other));
+  }
+
+  /** Returns by how much the local clock is ahead of those of most of the known sites. */
+  private long computeClockLeadMillis(long wallMillis) {
+    long localOffsetMillis = wallMillis - convertToMonotonicMillis(wallMillis, wallMillis);
+    List<Long> offsets =
+        Stream.concat(
+                Stream.of(localOffsetMillis),
+                links.stream()
+                    .filter(link -> !state.getLayout().isRetired(link.getSite()))
+                    .map(SiteLink::findMinClockOffsetMillis)
+                    .filter(Objects::nonNull))
+            .sorted()
+            .toList();
+    long leadMillis = localOffsetMillis - offsets.get(offsets.size() / 2);
+    return leadMillis > CLOCK_TOLERANCE_MILLIS ? leadMillis : 0;
   }
 
   /** A time after {@code wallMillis}, the present one, counts as the present. */

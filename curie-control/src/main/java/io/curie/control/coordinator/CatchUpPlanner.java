@@ -2,7 +2,6 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
 import io.curie.control.api.TransferSize;
 import io.curie.control.coordinator.CatchUpRounds.Step;
@@ -12,6 +11,7 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +36,15 @@ final class CatchUpPlanner {
   private final List<SiteLink> links;
   private final InSyncSites inSyncSites;
   private final StallDetector stalls;
+  private final NodeTracker nodes;
   private final SourceSelector sources;
   private final CatchUpRelays relays;
 
+  /** The round with the pin {@code successorPinId} directly follows {@code staged}. */
+  private record StagedRound(CatchUp staged, long successorPinId) {}
+
   private @Nullable PinRequest request;
+  private @Nullable StagedRound lastStagedRound;
   private @Nullable CatchUpRounds rounds;
   private long roundsCatchUpId;
 
@@ -51,7 +56,9 @@ final class CatchUpPlanner {
       BackupOperations backups,
       List<SiteLink> links,
       InSyncSites inSyncSites,
-      StallDetector stalls) {
+      StallDetector stalls,
+      NodeTracker nodes) {
+    this.nodes = nodes;
     this.stalls = stalls;
     this.backups = backups;
     this.environment = environment;
@@ -110,7 +117,13 @@ final class CatchUpPlanner {
     }
     CatchUp next = planRound(catchUp);
     if (next != null) {
+      boolean isRepeatable = isStaged(catchUp) && !catchUp.isFallback();
+      lastStagedRound = isRepeatable ? new StagedRound(catchUp, next.pinId()) : null;
       return next;
+    }
+    if (!isStaged(catchUp) && catchUp.isFallback()) {
+      // Some partition has rows of the lost pin, which no pin that covers this one need include.
+      return isReportedLost(catchUp) ? null : catchUp;
     }
     if (!isStaged(catchUp)) {
       boolean isAborted =
@@ -119,7 +132,7 @@ final class CatchUpPlanner {
               : isPinLost(catchUp)
                   && !mayGetNextPin(catchUp)
                   && !maySourceReconnect(source, catchUp);
-      return isAborted ? null : catchUp;
+      return isAborted ? findFallback(catchUp) : catchUp;
     }
     Step step = catchUp.isRestore() ? Step.ADMIT : chooseStep(catchUp);
     return step == Step.WAIT || (step == Step.REPEAT && mayGetNextPin(catchUp))
@@ -197,7 +210,7 @@ final class CatchUpPlanner {
     if (isStaged(catchUp)) {
       return chooseStep(catchUp) == Step.REPEAT ? catchUp.round().number() + 1 : 0;
     }
-    return isPinLost(catchUp) ? catchUp.round().number() : 0;
+    return isPinLost(catchUp) && !catchUp.isFallback() ? catchUp.round().number() : 0;
   }
 
   /** Returns {@code current}, or a new catch-up, with the requested pin once that is granted. */
@@ -210,7 +223,9 @@ final class CatchUpPlanner {
     if (update == null
         || pin == null
         || !PinPlanner.answersRequest(pin, request.id())
-        || (current != null && !update.catchUp().coversPinOf(current))) {
+        || (current == null
+            ? awaitsLiveStream(request, pin)
+            : !update.catchUp().coversPinOf(current))) {
       return null;
     }
     return new CatchUp(
@@ -221,6 +236,23 @@ final class CatchUpPlanner {
         pin.vector(),
         new CatchUp.Round(
             request.round(), pin.catchUpId(), update.catchUp().terms().getTermIds(pin.vector())));
+  }
+
+  /**
+   * The streams continue only after the first pin. One of an in-sync site that is behind it would
+   * therefore stop until the admission, so it first gets some time to catch up.
+   */
+  private boolean awaitsLiveStream(PinRequest pending, Pin pin) {
+    VersionVector staged = progress.getStagedVector().max(state.getEpoch().vector());
+    return state.getLayout().isOpen()
+        && getNowNanos() - pending.startNanos() < InSyncSites.SETTLING_TIME.toNanos()
+        && inSyncSites.listLinks().stream()
+            .filter(link -> !link.equals(pending.source()))
+            .map(SiteLink::findLiveUpdate)
+            .filter(Objects::nonNull)
+            // The stream of a rolled-back site cannot supply the epochs that it has lost.
+            .filter(peer -> peer.getEpoch() >= pin.vector().get(peer.actor()))
+            .anyMatch(peer -> staged.get(peer.actor()) < pin.vector().get(peer.actor()));
   }
 
   private Step chooseStep(CatchUp catchUp) {
@@ -251,8 +283,19 @@ final class CatchUpPlanner {
     return (source != null
             && (sources.hasTimedOut(source, catchUp, updateRounds(catchUp).getIdleDuration())
                 || hasReleasedPin(source, catchUp)))
-        || progress.listCurrent().stream()
-            .anyMatch(report -> report.lostPinId() == catchUp.pinId());
+        || isReportedLost(catchUp);
+  }
+
+  private boolean isReportedLost(CatchUp catchUp) {
+    return progress.listCurrent().stream()
+        .anyMatch(report -> report.lostPinId() == catchUp.pinId());
+  }
+
+  /** Returns the round before {@code lost}, if this coordinator has seen it staged, or null. */
+  private @Nullable CatchUp findFallback(CatchUp lost) {
+    return lastStagedRound != null && lastStagedRound.successorPinId() == lost.pinId()
+        ? lastStagedRound.staged().toFallback()
+        : null;
   }
 
   /**
@@ -283,7 +326,7 @@ final class CatchUpPlanner {
   private boolean isBlockingOtherWork(CatchUp catchUp) {
     return sources.hasOtherSource(catchUp)
         || !stalls.getStalls().isEmpty()
-        || progress.listCurrent().stream().anyMatch(PartitionProgress::isPurgeWaiting)
+        || nodes.isAnyPurgeWaiting(state.getLayout())
         || !state.getEpoch().closedActors().containsAll(state.getLayout().endedActors().fenced())
         || backups.isRestoreRequested();
   }

@@ -114,7 +114,7 @@ public final class Coordinator {
     var snapshots = new SnapshotLeases(environment.clock(), state.findEpoch());
     catchUpPlanner =
         new CatchUpPlanner(
-            environment, state, progress, exchange, backups, links, inSyncSites, stalls);
+            environment, state, progress, exchange, backups, links, inSyncSites, stalls, nodes);
 
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
@@ -559,6 +559,7 @@ public final class Coordinator {
             stalls.getStalls(),
             health,
             returnTracker,
+            asOfPlanner,
             state.getLastBackupMillis(),
             state.isRolledBack(),
             catchUpLogger.getStepNanos());

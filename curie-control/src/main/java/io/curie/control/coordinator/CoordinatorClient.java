@@ -37,6 +37,7 @@ public final class CoordinatorClient {
   private boolean isRecovering = true;
 
   private boolean isDamaged;
+  private boolean isPurgeWaiting;
 
   private long indexedEpoch;
   private long delayMicros;
@@ -122,6 +123,10 @@ public final class CoordinatorClient {
     delayMicros = TimeUnit.MICROSECONDS.convert(delay);
   }
 
+  public void reportPurgeWaiting(boolean isWaiting) {
+    isPurgeWaiting = isWaiting;
+  }
+
   public void reportDamage(boolean hasDamagedStore) {
     isDamaged = hasDamagedStore;
   }
@@ -198,6 +203,7 @@ public final class CoordinatorClient {
               isDiskFull,
               isRecovering,
               isDamaged,
+              isPurgeWaiting,
               indexedEpoch,
               delayMicros,
               scrub,

@@ -62,6 +62,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param relayedPeers the shards that it reaches only through a relay
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
    * @param isDamaged whether it runs on a store with a bad block
+   * @param isPurgeWaiting whether a purge, or its confirmation, waits for the end of a catch-up
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
    * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work
    *     waiting
@@ -80,6 +81,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       boolean isDiskFull,
       boolean isRecovering,
       boolean isDamaged,
+      boolean isPurgeWaiting,
       long indexedEpoch,
       long delayMicros,
       ScrubStatus scrub,

@@ -33,6 +33,12 @@ final class InSyncSites {
 
   private static final int REPLAY_END_EPOCH_COUNT = 4;
 
+  /**
+   * Behind long links, the limit of a replay itself keeps more epochs back. So a replay also ends
+   * once it has had at most this many left for {@link #SETTLING_TIME}.
+   */
+  private static final int STEADY_EPOCH_COUNT = 25;
+
   /** The wait for a site that neither stages a replayed actor nor starts a catch-up. */
   private static final long REPLAY_TIMEOUT_NANOS = Duration.ofSeconds(6).toNanos();
 
@@ -118,7 +124,9 @@ final class InSyncSites {
   private final Clock clock;
   private final long startNanos;
   private final List<LagMeter> meters;
-  private final Set<Integer> replayedActors = new HashSet<>();
+
+  /** By replayed actor, when it last had more than {@link #STEADY_EPOCH_COUNT} epochs left. */
+  private final Map<Integer, Long> backlogNanosByActor = new HashMap<>();
 
   InSyncSites(Clock clock, List<SiteLink> links) {
     this.clock = clock;
@@ -253,11 +261,15 @@ final class InSyncSites {
       }
     }
     long remainingCount = newestEpoch - admitted.get(actor);
-    if (remainingCount > REPLAY_START_EPOCH_COUNT) {
-      replayedActors.add(actor);
-    } else if (remainingCount <= REPLAY_END_EPOCH_COUNT) {
-      replayedActors.remove(actor);
+    Long backlogNanos = backlogNanosByActor.get(actor);
+    long nowNanos = clock.getMonotonicNanos();
+    if (remainingCount > (backlogNanos == null ? REPLAY_START_EPOCH_COUNT : STEADY_EPOCH_COUNT)) {
+      backlogNanosByActor.put(actor, nowNanos);
+    } else if (backlogNanos != null
+        && (remainingCount <= REPLAY_END_EPOCH_COUNT
+            || nowNanos - backlogNanos >= SETTLING_TIME.toNanos())) {
+      backlogNanosByActor.remove(actor);
     }
-    return replayedActors.contains(actor);
+    return backlogNanosByActor.containsKey(actor);
   }
 }

@@ -107,6 +107,10 @@ final class NodeTracker {
     return nodeIds;
   }
 
+  boolean isAnyPurgeWaiting(SiteLayout layout) {
+    return !listNodes(layout, ShardReport::isPurgeWaiting).isEmpty();
+  }
+
   private List<Integer> listReportedNodes(
       SiteLayout layout, Function<ShardReport, List<Integer>> nodeIds) {
     List<Address> shards = listShards(layout);

@@ -46,6 +46,7 @@ final class StatusReport {
       Map<Integer, Stall> stallsBySite,
       SiteHealth health,
       ReturnTracker returnTracker,
+      AsOfPlanner asOfPlanner,
       long lastBackupMillis,
       boolean isRolledBack,
       long catchUpNanos) {}
@@ -320,6 +321,8 @@ final class StatusReport {
     PeerUpdate update = link == null ? null : link.findLastUpdate();
     long asOfMillis =
         epoch == null || site >= epoch.asOfMillis().size() ? 0 : epoch.asOfMillis().get(site);
+    asOfMillis =
+        Math.max(asOfMillis, view == null ? 0 : view.asOfPlanner().getWithheldMillis(site));
     Map<String, @Nullable Object> description = new LinkedHashMap<>();
     description.put("site", getSiteName(site));
     description.put(

@@ -83,7 +83,8 @@ public final class CatchUpReceiver {
   }
 
   public boolean isPinLost() {
-    return isPinLost;
+    boolean isFallback = source != null && pinId < 0;
+    return isPinLost || (isFallback && isTransferring());
   }
 
   /**

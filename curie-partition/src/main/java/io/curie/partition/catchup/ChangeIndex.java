@@ -203,6 +203,14 @@ public final class ChangeIndex {
         rows::close);
   }
 
+  /** Indexes a bounded part of the backlog, and returns true if no more of it is left. */
+  public boolean indexBacklogPart() {
+    VersionVector limit = findIndexingLimit();
+    indexBacklog(limit);
+    return deltas.getActors().stream()
+        .allMatch(actor -> limit.get(actor) == deltas.getAppliedSequences().get(actor));
+  }
+
   void indexWholeBacklog() {
     indexBacklog(deltas.getAppliedSequences());
   }

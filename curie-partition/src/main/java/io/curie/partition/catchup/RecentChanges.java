@@ -13,7 +13,11 @@ import java.util.function.Predicate;
  * are logical: a function of the log position that never decreases.
  */
 final class RecentChanges {
+  private static final int MIN_CHANGE_COUNT = 16;
   private static final int MAX_CHANGE_COUNT = 4096;
+
+  /** A change takes 28 bytes, so those of all partitions take under 3% of their shard's heap. */
+  private static final int HEAP_BYTES_PER_CHANGE = 1024;
 
   private record Change(int keyHash, long time) {}
 
@@ -26,9 +30,17 @@ final class RecentChanges {
     this.startTime = startTime;
   }
 
-  void recordChange(RecordKey key, long time) {
+  /** Returns the share of each of {@code partitionCount} partitions in a shard's heap. */
+  static int getMaxChangeCount(long heapBytes, int partitionCount) {
+    return Math.clamp(
+        heapBytes / HEAP_BYTES_PER_CHANGE / Math.max(1, partitionCount),
+        MIN_CHANGE_COUNT,
+        MAX_CHANGE_COUNT);
+  }
+
+  void recordChange(RecordKey key, long time, int maxChangeCount) {
     changes.add(new Change(key.hashCode(), time));
-    if (changes.size() > MAX_CHANGE_COUNT) {
+    while (changes.size() > maxChangeCount) {
       startTime = Math.max(startTime, changes.remove().time + 1);
     }
   }

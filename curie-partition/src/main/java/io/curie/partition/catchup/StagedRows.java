@@ -112,6 +112,7 @@ public final class StagedRows implements StagedRowsView {
   private final Listener listener;
   private final FullSyncSweep sweep;
   private final long partBytes;
+  private final long heapBytes;
   private final DeferredJoins deferredJoins;
   private long catchUpId;
   private long appliedCatchUpId;
@@ -151,6 +152,7 @@ public final class StagedRows implements StagedRowsView {
     this.listener = listener;
     store = records.getStore();
     int chunkBytes = tuning.chunkBytes();
+    heapBytes = tuning.heapBytes();
     partBytes = (long) PART_CHUNK_COUNT * chunkBytes;
     if (saved != null) {
       loadFields(saved);
@@ -287,8 +289,10 @@ public final class StagedRows implements StagedRowsView {
   /**
    * Starts to receive {@code pinId} of the catch-up {@code id}, or nothing if they are 0, and
    * aborts any other catch-up. No join of another pin may still be deferred.
+   *
+   * @param isFallback see {@link io.curie.control.api.CatchUp#toFallback}
    */
-  public void startTransfer(long id, long pinId) {
+  public void startTransfer(long id, long pinId, boolean isFallback) {
     if (id != catchUpId) {
       if (isAdmitted) {
         throw new IllegalStateException("catchUpId=" + catchUpId + " ended before it was applied");
@@ -299,6 +303,8 @@ public final class StagedRows implements StagedRowsView {
       reset(id);
     } else if (version1Rows != null && pinId != transfer.getPinId()) {
       reset(id);
+    } else if (isFallback) {
+      transfer.expectFallback(pinId);
     }
     transfer.expectPin(pinId);
   }
@@ -427,7 +433,10 @@ public final class StagedRows implements StagedRowsView {
       runJoin(staged);
     }
     if (catchUpId != 0 && !transfer.isComplete()) {
-      recentChanges.recordChange(key, getLogicalTime());
+      recentChanges.recordChange(
+          key,
+          getLogicalTime(),
+          RecentChanges.getMaxChangeCount(heapBytes, records.getIndexes().countOpenPartitions()));
     }
   }
 

@@ -129,6 +129,21 @@ public final class Transfer implements Version1Rows.Source {
     }
   }
 
+  /**
+   * Starts a round without rows, unless it is the current one. It is complete if nothing has
+   * followed the round of the pin {@code -fallbackPinId}, and can never end otherwise.
+   */
+  void expectFallback(long fallbackPinId) {
+    if (fallbackPinId != pinId) {
+      boolean isUnchanged =
+          pinId == -fallbackPinId ? isComplete() : position.equals(Position.START);
+      expectPin(fallbackPinId);
+      if (isUnchanged) {
+        position = new Position(0, null, /* isFullSync= */ false, /* isEnd= */ true);
+      }
+    }
+  }
+
   /** Records {@code chunk} and returns true if it continues the current round. */
   boolean accept(RowChunk chunk) {
     if (chunk.pinId() != pinId || !chunk.follows(position)) {

@@ -3,7 +3,6 @@ package io.curie.partition.leader;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.catchup.HistoryWindows;
-import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.StatusPacer;
@@ -23,5 +22,4 @@ public record LeaderServices(
     StatusPacer statusPacer,
     StreamOutbox outbox,
     AdmissionBudget admissionBudget,
-    HistoryWindows historyWindows,
-    PurgeQueue purges) {}
+    HistoryWindows historyWindows) {}

@@ -486,7 +486,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
         hasWork,
         rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
         rows.getPhase() != StagedRows.Phase.IDLE,
-        rows.getPhase() != StagedRows.Phase.IDLE && services.purges().countPartitions() > 0,
         isJoined ? rows.getTransfer().getPinId() : 0,
         rows.getAppliedCatchUpId(),
         catchUp != null && catchUp.isPinLost() ? catchUp.getPinId() : 0,

@@ -557,6 +557,7 @@ public final class PartitionState implements PartitionView {
       }
       if ((isAdmitting && (isListing || !admittedDeltas.isEmpty()))
           || (stage.endsRound(next, rows) && !rows.drainJoins())
+          || (stage.needsChangeIndex() && !changes.indexBacklogPart())
           || (stage instanceof Stage.AdmitCatchUp
               && !records.getPrepared().drainSpooledTags(partition))) {
         pendingAdvance = new PendingAdvance(next, index, vector);
@@ -600,7 +601,8 @@ public final class PartitionState implements PartitionView {
       // Rows of format version 1 are never joined, so they may name an erased key.
       listener.onErasedData();
     }
-    rows.startTransfer(id, listed == null ? 0 : listed.pinId());
+    rows.startTransfer(
+        id, listed == null ? 0 : listed.pinId(), listed != null && listed.isFallback());
   }
 
   private void dropUnapplied(List<Integer> actors) {

@@ -27,6 +27,11 @@ record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
 
     record StartTransfer() implements Stage {}
 
+    /** Returns whether the stage lists the changed keys, so that the backlog must be indexed. */
+    default boolean needsChangeIndex() {
+      return this instanceof TakePin(Pin pin) && !pin.isSnapshot();
+    }
+
     /** Returns whether this stage admits, aborts or follows the current round of {@code rows}. */
     default boolean endsRound(Epoch next, StagedRowsView rows) {
       CatchUp listed = next.catchUp();

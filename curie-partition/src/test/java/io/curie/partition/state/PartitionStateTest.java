@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows.Phase;
+import io.curie.protocol.Update;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
@@ -88,6 +91,29 @@ final class PartitionStateTest implements ReplicaListener {
             new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of(), 0), false));
 
     assertThat(phasesAtPins).containsExactly(Phase.STAGED, Phase.APPLYING);
+  }
+
+  @Test
+  void pinIndexesALargeBacklogInParts() {
+    Mutation mutation = Mutation.of(Update.builder().set("status", "open").build());
+    for (int index = 0; index < 40_000; index++) {
+      var id = WriteId.of(new WriteId.Group(1, 1, 0), index, 0);
+      var write = new WriteCommand(RecordKey.of("cases", "k" + index), mutation, null, id);
+      state.apply(new Command.Write(write, 1));
+    }
+    List<Pin> pins = List.of(new Pin(11, 1, 1, VersionVector.EMPTY));
+    VersionVector vector = VersionVector.EMPTY.with(ACTOR, 2);
+    CatchUp listed = createCatchUp(CATCH_UP_ID, 0);
+
+    state.apply(
+        new Command.Advance(
+            new Epoch(2, ACTOR, vector, pins, listed, List.of(), List.of(), 0), false));
+
+    assertThat(phasesAtPins).isEmpty();
+    while (state.hasUnfinishedCommand()) {
+      state.continueCommand(() -> false);
+    }
+    assertThat(phasesAtPins).hasSize(1);
   }
 
   @Override
