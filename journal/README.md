@@ -24,6 +24,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
 | | [damaged-files](damaged-files.md) | When a node gives up its files |
 | | [limits-of-the-fault-model](limits-of-the-fault-model.md) | What the surviving nodes cannot decide, and a check of each argument |
+| | [limits-of-replication](limits-of-replication.md) | Why some removed values return, and some metadata stays |
 | | [limits-of-recovery](limits-of-recovery.md) | Which writes a salvage, a rejoin or a retirement cannot merge, and why |
 | | [bad-nodes](bad-nodes.md) | Swapped directories, copied or moved nodes, and idle clients |
 | | [catalog-and-tokens](catalog-and-tokens.md) | When a cached catalog may authorize, and how tokens merge |

@@ -92,9 +92,9 @@ The dropped commit's history has replaced only its own copy of the values, so it
 | Give the dots at the prepare | The stream would wait for each intent, and a commit in one history and an abort in the other would share a dot, with no fork to detect |
 | Find the original's entries by their timestamp | It works for registers. A counter's total is replaced by the next increment, and a new run is named by the unknown dot. |
 
-The rejoin now [finds them by their timestamp](bugs/deleted-batch-record-returns.md) where that works, and lists the other records.
+The rejoin now [finds them by their timestamp](bugs/deleted-batch-record-returns.md) where that works, and otherwise by [a bounded list of commits](bugs/rejoin-lacks-original-sequence.md).
 
-Half of the random rollbacks now aim their image at a commit. The checker demands that such a batch is whole and counts once, and that later writes replace it unless the rejoin [lists its record](bugs/repeated-batch-keeps-removed-increment.md).
+Half of the random rollbacks now aim their image at a commit. The checker demands that such a batch is whole and counts once, and that later writes replace it.
 
 ## Cost
 

@@ -6,18 +6,17 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 
 No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.md#large-runs). These seeds fail a check of availability, not of an answer:
 
-- 10005271 and 12100002 still fail with a [backlog of batches](bugs/batch-backlog-gets-overloaded.md); 10005682 now passes. In 12100002, jitter makes the median single write take 200 to 350 ms while about 14 batches a second arrive. The catalog changes twice a second meanwhile. By the code, each change restarts the waiting batches with a new priority, and one that is restarted after its deadline reports `no_quorum`. At c8e505a8 both seeds got `overloaded`. `AtomicBatchTest.backlogOfBatchesOnSlowerDisksFailsNoBatch` shows such a backlog; two changes of the catalog a second made that load no worse.
-- 7400007 at 036afd03, 11002067 and 11002593 at 26c83efd, and 6045 at df4c92d8 failed in the same way, and have not run since that fix. 6045 needs `-DrecordHistory=true -DsiteOperationProbability=1`.
-- 1149 with history and site operations, on an unmerged build: the change feed answered `no_quorum` right after a retirement. It was not reproduced, and has no test.
+- 10005271, 11002067, 7400007, 6045 and 1149 get `overloaded` for a batch on shared keys, which is the [backlog of batches](bugs/batch-backlog-gets-overloaded.md#slower-disks) by its message; they were not traced again. 12100002 and 11002593 pass. 7400007 needs `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE|MAJORITY_LOSS'`, and 6045 and 1149 need `-DrecordHistory=true -DsiteOperationProbability=1`.
+- 1149, on an unmerged build, once failed otherwise: the change feed answered `no_quorum` right after a retirement. That was not reproduced, and has no test.
 
 ## Weak tests
 
 - The simulator requires a fault for `cursor_expired` only with 16 KiB of term history or more, which about 40% of its settings have. `curie check` excuses an expiry by any fault in the site.
-- For a batch in a rollback's image, the simulator does not check the order of its history entries or the ids of its values. It [excuses](bugs/repeated-batch-keeps-removed-increment.md) its removed values only in records that the rejoin lists.
+- For a batch in a rollback's image, the simulator does not check the order of its history entries or the ids of its values.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
-- A rejoin that lists too many records passes that check. `SlowMajorityTest` does not assert that it has seen an append of every partition.
+- `SlowMajorityTest` does not assert that it has seen an append of every partition.
 - `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
@@ -32,6 +31,7 @@ None of these has been reproduced with a control, and none has a test.
 
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A scan, query or batch merges a key with a large pending merge on the shard's thread, and a queued large get can finish an admission's listing in one step.
+- A catch-up joins a large set on the shard's thread. On saturated cores, joining five sites' sets of 200,000 elements took 0.2 to 1.2 s each, which may cause an election.
 - `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
 - `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
@@ -62,8 +62,6 @@ None of these has been reproduced with a control, and none has a test.
 - A bad block halts the whole process, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) keeps halting. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. A failed read ends the scan of `KeyFilter` until the restart, which only slows reads of absent keys.
 - One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
-- A catch-up that is kept for a lost source can keep a relay running, and delay a purge on a shard that leads nothing.
-- A rejoin could [decide more repeated batches](bugs/repeated-batch-keeps-removed-increment.md) if each commit kept its original sequence in each partition. A fuzzer with event times got 110 wrong records among 254 repeated keys, and the rejoin listed all of them.
 - The first lookup of a prefix writes to the store and forces a checkpoint (`RoutedPrefixes`). That was not tried on a full disk.
 - A revert's plan excludes the other long reads of a small shard.
 
@@ -110,6 +108,7 @@ Each counts as a bug until its cause is known.
 - The reference run's heal has a p99 of 1.2 s [around the admission](heal-latency.md#the-compilers), of which the nodes' histograms show 250 ms. It is not traced. A later run had 1.5 s, so the change of the compilers' priority is not shown to help.
 - Removing 99% of a term of 5 million records once left replication 124 s behind. That was not measured again.
 - A purge waits until its partition's catch-up is written back.
+- With 64 indexes in a small heap, a [spool's](tag-spool.md) chunk holds about one posting, so each takes a row of the store. That cost is not measured.
 
 ## Costs of fixes
 

@@ -97,5 +97,5 @@ All 23 fault scripts and 149 reproductions of earlier bugs ran, at c7358cb6 and 
 | `BenchCommandTest` | A second heal runs instead of being refused | New behavior, asserted exactly |
 | `RegistryMixBenchmark` | Shorter windows and a cost per frame | It asserts nothing. Its figures before and after are not comparable. |
 | The mutations `context-ahead-of-site` and `release-is-confirmed` | New context lines | They break the same conditions |
-| `Write.isInImage` and `isReportedInexact` | A history may list a batch that ran in a rollback's image twice. Later writes need not replace it in a record that the rejoin lists. | Accepted, because no batch ran in an image before. A revert of such a batch subtracts once. |
+| `Write.isInImage` | A history may list a batch that ran in a rollback's image twice. | Accepted, because no batch ran in an image before. A revert of such a batch subtracts once. |
 | `SnapshotChecker` | Excuses an expiry after two refills of one partition | It also counted replays from the spool, which lose no snapshot. Fixed. |

@@ -17,4 +17,4 @@
 - **A salvage.** Take one run in which a site's disks are destroyed, and one in which its unreplicated writes are first salvaged to a directory during a cut. The other sites and the empty successor see the same messages until `rejoin`,
   which may come at any time, even after the retirement. A time that is safe in the second run never advances in the first, so every retention job would stop for good after a site's loss.
 
-An independent check accepted these arguments only in part. Two fast clocks beside correct third sites can be told apart, if most clocks are taken to be right. Holding `as_of` until the old incarnation's retirement or rejoin would cover every salvage but one that rejoins after the retirement. Both fixes are left to try.
+An independent check accepted these arguments only in part. Two fast clocks beside correct third sites can be told apart, if most clocks are taken to be right. Holding `as_of` until the old incarnation's retirement or rejoin would cover every salvage but one that rejoins after the retirement. Both fixes were [built later](as-of-ignores-salvage-and-majority.md).

@@ -6,5 +6,5 @@
 - **Fix.** Held reads use no call window, and are rendered first, unless their hold has ended. A multi-get that misses its deadline gets `overloaded` unless a partition is known to lack a majority.
 - **Result.** None of 832 multi-gets failed, but the longest took 7.8 s.
 - **Cost.** Other reads wait for the held ones. In a model whose iterations took a large part of the 400 ms, and whose multi-gets all held a key, more of them failed than before in four of seven settings, and fewer in one.
-- **Not fixed.** Holds still expire on very slow nodes: 1 of 64 multi-gets failed on nodes with a fifth of their CPU time. A longer hold would delay writes for longer after a reader's failure. The reads of one hold must also share an epoch, which is less likely if they take several iterations.
-- **Tests.** `MultiGetTest.holdsDoNotExpireBehindLargeReads`, `expiredHoldsInAHealthySiteAreReportedAsOverloaded` and `CongestionTest.heldReadDoesNotWaitBehindOtherReads`. `MultiGetTest.changingKeysAreReadOnVerySlowNodes` is expected to fail.
+- **Not fixed here.** Holds still expired on very slow nodes, which needed [another fix](changing-keys-starve-multi-get.md). The reads of one hold must also share an epoch, which is less likely if they take several iterations.
+- **Tests.** `MultiGetTest.holdsDoNotExpireBehindLargeReads`, `expiredHoldsInAHealthySiteAreReportedAsOverloaded` and `CongestionTest.heldReadDoesNotWaitBehindOtherReads`.

@@ -12,5 +12,5 @@
 - **Rejected.** A bounded list of each partition's recent commits would cover the least time under exactly the load that makes such an image likely. Amounts or hashes of values in `_batches` would outlive an erasure.
 - **The checker.** It used to excuse every batch in an image. It now requires that later writes replace such a batch, unless the rejoin has listed the record. It still allows two ids for one value, and two entries in a record's history. Of 80 seeds with a rollback or a divergence in each round, one failed before that allowance for ids.
 - **Cost.** Up to 24 more bytes for each counter of a repeated commit, and 8 for a value with an event time.
-- **Tests.** `RepeatedEntriesTest` and `RolledBackBatchTest`, two of whose tests are expected to fail.
-- **An independent check** agreed that a record's bytes are ambiguous, and found every wrong record listed. But the original commit's sequence, stored once for each commit and partition, would decide those cases. That fix is left to try.
+- **Tests.** `RepeatedEntriesTest` and `RolledBackBatchTest`.
+- **An independent check** agreed that a record's bytes are ambiguous, and found every wrong record listed. But the original commit's sequence, stored once for each commit and partition, would decide those cases. That was [built later](rejoin-lacks-original-sequence.md).
