@@ -558,8 +558,7 @@ public final class PartitionState implements PartitionView {
       if ((isAdmitting && (isListing || !admittedDeltas.isEmpty()))
           || (stage.endsRound(next, rows) && !rows.drainJoins())
           || (stage.needsChangeIndex() && !changes.indexBacklogPart())
-          || (stage instanceof Stage.AdmitCatchUp
-              && !records.getPrepared().drainSpooledTags(partition))) {
+          || (stage.publishesRows() && !records.getPrepared().drainSpooledTags(partition))) {
         pendingAdvance = new PendingAdvance(next, index, vector);
         return;
       }
@@ -618,9 +617,8 @@ public final class PartitionState implements PartitionView {
     if (pin.isSnapshot()) {
       listener.onSnapshotReached(pin);
     } else {
-      listener.onPinReached(
-          pin.catchUpId(),
-          new PinnedState(store, partition, deltas, changes, feed.getPosition(), history));
+      var pinned = new PinnedState(store, partition, deltas, changes, feed.getPosition(), history);
+      listener.onPinReached(pin.catchUpId(), pinned);
     }
   }
 

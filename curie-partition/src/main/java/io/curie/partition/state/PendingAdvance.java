@@ -27,6 +27,10 @@ record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
 
     record StartTransfer() implements Stage {}
 
+    default boolean publishesRows() {
+      return this instanceof AdmitCatchUp;
+    }
+
     /** Returns whether the stage lists the changed keys, so that the backlog must be indexed. */
     default boolean needsChangeIndex() {
       return this instanceof TakePin(Pin pin) && !pin.isSnapshot();
