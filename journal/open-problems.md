@@ -47,13 +47,8 @@ None of these has been reproduced with a control, and none has a test.
 - Seen twice: a table that 0.3.0 created again without a history, and that is then dropped and created with one, lists the first table's entries.
 - An unconfirmed node extends its entries' retention by a peer's whole clock error, and a fast one keeps its own time in them. `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
-- The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
-- Seen by a fuzzer: the copy of a conflict with event times displays the same value, but can list the hidden ones in another order, or with another member. `curie check --reverts` runs only one job.
-- Seen at seed 1418 of `LiveValuesPropertyTest`, beyond those that it runs: a `set` of a member with an old context left a value that its read had displayed. It is not traced.
-- Seen by fuzzers with two jobs on one counter: both reverts need a repetition if one job removed or set the counter during the other's revert (23 of 900 keys), and a 0 can remain until a second pass. In one key, an early revert decided whether the revert of a concurrent delete restored the other job's increment. `RevertPropertyTest` runs two jobs without resets, and accepts 0 for their absent counter.
-- Seen once each: after a job's form that was concurrent with a user's `unset`, a later user's form kept a removed increment through the revert; after one job removed a counter in two sites and each reverted it, later increments left a conflict until a repetition; and the revert of a discard listed a retraction's hidden objects in another order.
-- In 2 of 900 keys, a record kept `deleted_concurrently` after the revert of the only write that was concurrent with its delete, if a user had incremented it since.
-- By the code, the reverts of two jobs can still [count increments twice](bugs/reverts-of-two-jobs-count-twice.md) if the user's form had read a partly removed run. An increment of the second job that the form had read stays in the first revert's assignment.
+- The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped, and `curie check --reverts` runs only one job.
+- With `-DseedMultiplier`, about 1 in 4,000 seeds of `RevertPropertyTest` that mix forms with a job's assignment or removal differ from the model. A conflict has one number more or less, until a repetition or for good. In one, a user's form did not keep the increments that it had read after a blocked removal, and the revert reported the field as `kept`. None counted a job's increment, or any increment twice.
 
 ### Disks, memory and replication
 
@@ -82,7 +77,6 @@ Each counts as a bug until its cause is known.
 - A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
 - Epochs of 133,000 and 40,000 changes once took 69 s and 34 s to be admitted. [One cause](bugs/large-epoch-waits-for-credit.md) is fixed, but those times were not reproduced.
 - Two loads of 5 x 7 nodes with 1,024 partitions on 9 cores each had 4 bulks end with `outcome_unknown`.
-- 13 of 663 copies of a counter's own number changed the record's ETag, with no wrong value.
 - Once, a node reported a second process that did not exist.
 - An independent history check of 8ef57f02 on a busy machine had 6 failed requests without a local fault. The four that were examined were queries that timed out. [Slow pages of old cursors](bugs/old-cursor-times-out.md) are a likely cause.
 - Two paging loads under faults, on shared cores, had 123 and 77 failed or slow requests outside the recorded faults. A run without node faults had none.

@@ -12,3 +12,14 @@ These suspicions were examined, and are no bugs.
 - Python retries a certificate that fails verification because each connection reads `ca_file` again; the write is not applied, and the error names the cause.
 - By the code, a JWT whose provider has replaced `groups` with a reference gets 401 with a message that it has no valid group, which is the safe answer.
 - By the code, the collector's copy of a misread value keeps the original checksum, so it is never served, and its replica is refilled like any damaged one.
+
+## Reverts and event times
+
+- A copy can list the hidden values of a conflict in another order, and so can a revert, but only the displayed value has a promised position, and `RetractedCounterTest` and `RetractionTest` find all values in each copy.
+- A record stays `deleted_concurrently` after a revert if a user has incremented it while it was marked, because that edit has survived the delete too, and only `keep` lifts a mark.
+- A user's form keeps a removed increment through a revert if its number had that increment, as the specification says.
+- If one job removed a counter in two sites and each reverted only its own removal, the conflict until a repetition is that of a revert that had not received all of its job.
+- The copy of a counter's own number changes its `ETag` only if an assignment of that number has increments beside it that add up to 0; the copy makes that assignment include them, which changes later merges.
+- In the seeds 2542, 3716 and 5487 of `LiveValuesPropertyTest`, a `keep` with an `ETag` follows a delete that removed nothing, which is no change; see `KeepTest.deletesThatRemoveNothingFromAMarkedRecordAreNoChange`.
+- Seed 18041 of `RecordPropertyTest` lists a counter of 0 beside a register of 0, which are different values.
+- In seed 5971 of `ProtectedWritePropertyTest`, the form and the explicit edits give the same values, and the test expects the base of a run whose removed part adds up to 0.

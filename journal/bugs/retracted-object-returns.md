@@ -7,6 +7,6 @@
 - **Failed attempt:** One write for all paths made a hidden map as late as its `null`. The deepest paths now come first.
 - **Second fix:** `Retractions` lists the earlier elements as one array, and each earlier write of dotted names as an object. Ids, discards and copies then treat them like any other value.
 - **Third fix:** A discard of only the displayed members changed nothing, because the kept objects list them too. It is refused.
-- **Still open:** A run of increments has one total and one time, so its part before the `null` is unknown. A set inside a map belongs to all of its objects. Suppressing such values would discard data by its timestamp.
+- **Fourth fix:** [Increments and nested sets](retracted-increments-return.md).
 - **Cost:** The wire protocol has the edit 10.
 - **Tests:** `RetractionTest`, `EventTimeTest.concurrentLaterMemberDoesNotDisplayARetractedReport`, `replayOfALargeRecordDisplaysItsRetraction`, `editOfTheLaterValueDoesNotDisplayAnOlderObject`.

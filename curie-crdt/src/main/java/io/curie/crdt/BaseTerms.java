@@ -10,25 +10,69 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The writes whose sum is the number of a {@linkplain Counters base}. They let a {@link
- * Cancellation} take a job's part out of that number.
+ * The writes whose sum is the number of a {@linkplain Counters base}, or that a revert has added to
+ * an assignment. They let a {@link Cancellation} take a job's part out of that number.
  *
  * <pre>
  * terms = list(dot(run) point(lower) point(upper)) list(dot bytes(amount))
- *         list(long(id of a subtraction) varint(sequence))
+ *         list(long(id of a subtraction) varint(sequence)) varint(job id)
+ *         nullable(dot list(bytes(key) bytes(value) dot varint(timestamp)))
  * </pre>
  *
  * @param cancelledSequences by {@link Subtraction#id}, the sequence up to which the number already
  *     lacks the job's increments
+ * @param jobId 0 unless the base is one of the {@link JobBases}, or the assignment stands for one
+ * @param fallback null unless an assignment stands for a job's base
  */
 record BaseTerms(
-    List<Span> spans, List<SingleWrite> singleWrites, Map<Long, Long> cancelledSequences) {
+    List<Span> spans,
+    List<SingleWrite> singleWrites,
+    Map<Long, Long> cancelledSequences,
+    long jobId,
+    @Nullable Fallback fallback) {
+  static final BaseTerms EMPTY = new BaseTerms(List.of(), List.of(), Map.of());
+
+  BaseTerms(List<Span> spans, List<SingleWrite> singleWrites, Map<Long, Long> cancelledSequences) {
+    this(spans, singleWrites, cancelledSequences, 0, null);
+  }
+
   /** The increments of {@code run} after {@code lower} and up to {@code upper}. */
   record Span(Dot run, RunPoint lower, RunPoint upper) {
     boolean contains(Dot otherRun, long sequence) {
       return run.equals(otherRun) && lower.sequence() < sequence && sequence <= upper.sequence();
+    }
+
+    /** Returns what {@code others} leave of this span. */
+    List<Span> subtract(List<Span> others) {
+      List<Span> rests = List.of(this);
+      for (Span other : others) {
+        if (isSameDot(run, other.run)) {
+          rests =
+              rests.stream()
+                  .flatMap(
+                      rest ->
+                          Stream.of(
+                              new Span(run, rest.lower, rest.upper.min(other.lower)),
+                              new Span(run, rest.lower.max(other.upper), rest.upper)))
+                  .filter(rest -> rest.lower.sequence() < rest.upper.sequence())
+                  .toList();
+        }
+      }
+      return rests;
+    }
+  }
+
+  /**
+   * The restored {@code assignments} that count once the increment of {@code form} is cancelled.
+   */
+  record Fallback(Dot form, List<Entry> assignments) {
+    Fallback mapAssignments(UnaryOperator<Entry> mapper) {
+      return new Fallback(form, assignments.stream().map(mapper).toList());
     }
   }
 
@@ -60,8 +104,12 @@ record BaseTerms(
     Entry assignment = Counters.findDisplayedAssignment(entries);
     BigInteger offset = Counters.getValue(entries).subtract(Counters.getValue(increments));
     if (assignment != null && !Counters.isBase(assignment)) {
-      singleWrites.add(new SingleWrite(assignment.getDot(), offset));
-    } else if (assignment != null && offset.signum() != 0) {
+      // The terms of a restored assignment stand for its number.
+      singleWrites.add(
+          new SingleWrite(
+              assignment.getDot(), Counters.hasTerms(assignment) ? BigInteger.ZERO : offset));
+    }
+    if (assignment != null && Counters.hasTerms(assignment) && offset.signum() != 0) {
       BaseTerms inherited = of(assignment);
       spans.addAll(inherited.spans);
       inherited.singleWrites.stream()
@@ -71,6 +119,10 @@ record BaseTerms(
           (id, sequence) -> cancelledSequences.merge(id, sequence, Math::max));
     }
     return new BaseTerms(mergeSpans(spans), singleWrites, cancelledSequences);
+  }
+
+  BaseTerms withJob(long newJobId, @Nullable Fallback newFallback) {
+    return new BaseTerms(spans, singleWrites, cancelledSequences, newJobId, newFallback);
   }
 
   /** Returns the union of {@code unsorted} as disjoint spans. */
@@ -101,6 +153,15 @@ record BaseTerms(
     return spans.stream().anyMatch(span -> span.contains(run, sequence));
   }
 
+  static boolean containsIncrement(List<Span> spans, Dot dot) {
+    return spans.stream()
+        .anyMatch(
+            span ->
+                Actor.isSameWriter(span.run().actor(), dot.actor())
+                    && span.run().sequence() <= dot.sequence()
+                    && span.contains(span.run(), dot.sequence()));
+  }
+
   boolean containsSingleWrite(Dot dot) {
     return singleWrites.stream().anyMatch(write -> isSameDot(write.dot, dot));
   }
@@ -117,10 +178,10 @@ record BaseTerms(
         renamed.add(new Span(run, span.lower, span.upper));
       }
     }
-    return new BaseTerms(renamed, singleWrites, cancelledSequences);
+    return new BaseTerms(renamed, singleWrites, cancelledSequences, jobId, fallback);
   }
 
-  /** Decodes an entry that {@link Counters#isBase}. */
+  /** Decodes an entry that {@link Counters#hasTerms}. */
   static BaseTerms of(Entry base) {
     ByteReader reader = Counters.readDetails(base);
     List<Span> spans =
@@ -134,7 +195,28 @@ record BaseTerms(
     for (int count = reader.readCount(); count > 0; count--) {
       cancelledSequences.put(reader.readLong(), reader.readVarLong());
     }
-    return new BaseTerms(spans, singleWrites, cancelledSequences);
+    return new BaseTerms(
+        spans,
+        singleWrites,
+        cancelledSequences,
+        reader.readVarLong(),
+        reader.readNullable(
+            input -> new Fallback(DotCodec.decode(input), input.readList(BaseTerms::decodeEntry))));
+  }
+
+  private static Entry decodeEntry(ByteReader reader) {
+    return Entry.of(
+        reader.readBytes(),
+        reader.readBytes(),
+        new Stamp(DotCodec.decode(reader), reader.readVarLong()));
+  }
+
+  private static void encodeEntry(Entry entry, ByteWriter writer) {
+    writer
+        .writeBytes(entry.copyPrefix(entry.keyLength()))
+        .writeBytes(entry.readValue().readRaw(entry.valueLength()));
+    DotCodec.encode(entry.getDot(), writer);
+    writer.writeVarLong(entry.stamp().timestampMillis());
   }
 
   byte[] toBytes() {
@@ -154,6 +236,14 @@ record BaseTerms(
         });
     writer.writeVarInt(cancelledSequences.size());
     cancelledSequences.forEach((id, sequence) -> writer.writeLong(id).writeVarLong(sequence));
+    writer
+        .writeVarLong(jobId)
+        .writeNullable(
+            fallback,
+            (each, output) -> {
+              DotCodec.encode(each.form, output);
+              output.writeList(each.assignments, BaseTerms::encodeEntry);
+            });
     return writer.toByteArray();
   }
 }

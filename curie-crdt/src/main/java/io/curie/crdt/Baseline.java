@@ -51,14 +51,32 @@ final class Baseline {
           edits.stream().filter(Mutation::isAssignment).map(FieldEdit::path).toList();
       List<Entry> observed =
           Entries.filter(
-              new Projection(paths).selectEntries(reader),
+              new Projection(paths).selectEntries(openObservedReader(paths)),
               entry -> isObserved(entry) && isSelected(entry));
       if (context != null && !rules.isLegacy()) {
         observed = replaceCounters(observed, paths, context);
       }
-      values = ObservedValues.ofEntries(Entries.removeOrphanFloors(observed), rules);
+      values = ObservedValues.ofEntries(record, Entries.removeOrphanFloors(observed), rules);
     }
     return values;
+  }
+
+  /** Returns a reader in which nothing that followed the read hides a field at {@code paths}. */
+  private EntryReader openObservedReader(List<FieldPath> paths) {
+    if (context == null || rules.isBeforeVersion5() || !record.hasCompetingValues()) {
+      return reader;
+    }
+    var hiddenObjects = new HiddenObjects(reader);
+    if (paths.stream()
+        .map(EntryKey::encodePath)
+        .allMatch(
+            path -> hiddenObjects.findDots(path).isEmpty() && !hiddenObjects.isInHiddenMap(path))) {
+      return reader;
+    }
+    List<Entry> observed =
+        Entries.filter(reader.listAll(), entry -> entry.isFloor() || existedAtRead(entry));
+    RecordDiff diff = RecordDiff.create(observed, record.getFrontier(), VersionVector.EMPTY);
+    return CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, VersionVector.EMPTY).openReader();
   }
 
   /** A later increment replaces a total, so the counters at {@code paths} come from the context. */
@@ -273,6 +291,19 @@ final class Baseline {
   /** Returns the observed entries that remain of those that start with {@code prefix}. */
   List<Entry> listEntries(byte[] prefix) {
     return Entries.filter(reader.list(prefix), entry -> !entry.isFloor() && isObserved(entry));
+  }
+
+  /** Returns whether the read displayed only the increments that followed a retraction. */
+  boolean displaysLaterNumber(byte[] path) {
+    return (getContextValues() != null || record.hasConflicts())
+        && getValues().containsLaterNumber(path);
+  }
+
+  /** Returns whether the counter at {@code path} displayed {@code number}. */
+  boolean displaysNumber(byte[] path, BigInteger number) {
+    return displaysLaterNumber(path)
+        ? getValues().containsLaterNumber(path, number)
+        : number.equals(getCounterValue(path));
   }
 
   BigInteger getCounterValue(byte[] path) {

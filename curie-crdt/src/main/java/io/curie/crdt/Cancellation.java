@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.crdt.BaseTerms.Fallback;
 import io.curie.crdt.BaseTerms.SingleWrite;
 import io.curie.crdt.Subtraction.Part;
 import io.curie.protocol.ByteReader;
@@ -12,20 +13,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * Lists each write of a job to a counter, for the writes that the job's revert has not observed. It
- * takes them out of the number of each base, and splits a {@link Subtraction} at each floor.
+ * takes them out of the number of each base and restored assignment, and splits a {@link
+ * Subtraction} at each floor.
  *
  * <p>Its entry is an orphan floor, which a read applies as it does the {@link ConditionalFloors}.
  * So it makes no field present, and is in no context. It is pruned once all sites have seen it,
  * unless it {@link #isNeeded}.
  *
  * <pre>
- * cancellation = list(long(id) dot(run) list(varint(count) varint(sequence step) bytes(amount)))
- *                list(dot(single write))
+ * cancellation = list(long(id) dot(run) list(series)) list(dot(single write))
+ * series       = varint(count) varint(sequence step) varint(distance) bytes(amount)
  * </pre>
  *
  * @param singleWrites the dots of assignments and of idempotent increments
@@ -42,6 +45,35 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
    * @param parts one for each increment, in the order of their sequences
    */
   record Run(long id, Dot dot, List<Part> parts) {}
+
+  /** Returns subtractions that have a part for each increment. */
+  List<Subtraction> toSubtractions() {
+    Map<Long, List<Part>> partsById = new TreeMap<>();
+    Map<Long, Dot> dotsById = new TreeMap<>();
+    for (Run run : runs) {
+      partsById.computeIfAbsent(run.id, _ -> new ArrayList<>()).addAll(run.parts);
+      dotsById.put(run.id, run.dot);
+    }
+    List<Subtraction> subtractions = new ArrayList<>();
+    dotsById.forEach(
+        (id, dot) -> {
+          List<Part> parts = Objects.requireNonNull(partsById.get(id));
+          parts.sort(Comparator.comparingLong(Part::sequence));
+          subtractions.add(new Subtraction(id, dot, parts.getFirst().sequence(), parts));
+        });
+    return subtractions;
+  }
+
+  boolean cancelsSingleWrite(Dot singleWrite) {
+    return singleWrites.stream().anyMatch(dot -> BaseTerms.isSameDot(dot, singleWrite));
+  }
+
+  boolean cancelsIncrement(Dot increment) {
+    return runs.stream()
+        .filter(run -> Actor.isSameWriter(run.dot.actor(), increment.actor()))
+        .flatMap(run -> run.parts.stream())
+        .anyMatch(part -> part.sequence() == increment.sequence());
+  }
 
   boolean isEmpty() {
     return runs.isEmpty() && singleWrites.isEmpty();
@@ -87,7 +119,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     List<Entry> original = List.copyOf(counter);
     counter.replaceAll(
         entry -> {
-          if (Counters.isBase(entry)) {
+          if (Counters.hasTerms(entry)) {
             return applyToBase(entry);
           }
           return Counters.isSubtraction(entry) ? splitParts(entry, original) : entry;
@@ -111,7 +143,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     List<SingleWrite> remaining = new ArrayList<>();
     List<Entry> floors = new ArrayList<>(Counters.listIncludedFloors(base));
     for (SingleWrite write : terms.singleWrites()) {
-      if (singleWrites.stream().anyMatch(dot -> BaseTerms.isSameDot(dot, write.dot()))) {
+      if (cancelsSingleWrite(write.dot())) {
         amount = amount.subtract(write.amount());
         // Another writer's copy of an idempotent increment then counts by itself.
         floors.removeIf(floor -> BaseTerms.isSameDot(Counters.getRun(floor), write.dot()));
@@ -120,10 +152,22 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
         remaining.add(write);
       }
     }
-    var rest = new BaseTerms(terms.spans(), remaining, cancelledSequences);
-    return Counters.createBase(
-            base.copyPrefix(base.pathLength()), amount, floors, rest, base.stamp())
-        .withOrdinal(base.ordinal());
+    Fallback fallback =
+        terms.fallback() == null ? null : terms.fallback().mapAssignments(this::applyToBase);
+    // One entry cannot become a conflict, which therefore waits for a revert that has observed it.
+    if (fallback != null
+        && fallback.assignments().size() == 1
+        && cancelsIncrement(fallback.form())) {
+      Entry next = fallback.assignments().getFirst();
+      return Counters.replaceTerms(
+          base,
+          Counters.getAmount(next),
+          Counters.listIncludedFloors(next),
+          BaseTerms.of(next),
+          base.stamp());
+    }
+    var rest = new BaseTerms(terms.spans(), remaining, cancelledSequences, terms.jobId(), fallback);
+    return Counters.replaceTerms(base, amount, floors, rest, base.stamp());
   }
 
   /** Ends a part at each floor that {@code counter} has inside it. */
@@ -138,17 +182,18 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     List<Part> parts = new ArrayList<>();
     long start = subtraction.firstSequence() - 1;
     for (Part part : subtraction.parts()) {
-      BigInteger rest = part.amount();
+      Part rest = part;
       if (increments.stream().anyMatch(each -> each.sequence() == part.sequence())) {
         for (long sequence : sequences.subSet(start, false, part.sequence(), false)) {
-          BigInteger tail = sumParts(increments, sequence, part.sequence());
-          if (!tail.equals(rest)) {
-            parts.add(new Part(sequence, rest.subtract(tail)));
+          Part tail = sumParts(increments, sequence, part.sequence());
+          if (!tail.amount().equals(rest.amount())) {
+            long distance = Math.max(0, rest.distance() - tail.distance());
+            parts.add(new Part(sequence, distance, rest.amount().subtract(tail.amount())));
             rest = tail;
           }
         }
       }
-      parts.add(new Part(part.sequence(), rest));
+      parts.add(rest);
       start = part.sequence();
     }
     return new Subtraction(subtraction.id(), subtraction.run(), subtraction.firstSequence(), parts)
@@ -171,11 +216,16 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     return sequences;
   }
 
-  private static BigInteger sumParts(List<Part> parts, long afterSequence, long lastSequence) {
+  private static Part sumParts(List<Part> parts, long afterSequence, long lastSequence) {
     return parts.stream()
         .filter(part -> afterSequence < part.sequence() && part.sequence() <= lastSequence)
-        .map(Part::amount)
-        .reduce(BigInteger.ZERO, BigInteger::add);
+        .reduce(
+            new Part(lastSequence, 0, BigInteger.ZERO),
+            (sum, part) ->
+                new Part(
+                    lastSequence,
+                    sum.distance() + part.distance(),
+                    sum.amount().add(part.amount())));
   }
 
   /** Gives the increments after {@code fork} the new name of their run. */
@@ -215,7 +265,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
   }
 
   /** Successive increments of one {@code amount}, at equal distances of {@code step}. */
-  private record Series(int count, long step, BigInteger amount) {}
+  private record Series(int count, long step, long distance, BigInteger amount) {}
 
   private static void encodeParts(List<Part> parts, ByteWriter writer) {
     List<Series> series = new ArrayList<>();
@@ -225,8 +275,11 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
       boolean continues =
           !series.isEmpty()
               && series.getLast().step == step
+              && series.getLast().distance == part.distance()
               && series.getLast().amount.equals(part.amount());
-      series.add(new Series(continues ? series.removeLast().count + 1 : 1, step, part.amount()));
+      series.add(
+          new Series(
+              continues ? series.removeLast().count + 1 : 1, step, part.distance(), part.amount()));
       sequence = part.sequence();
     }
     writer.writeList(
@@ -235,6 +288,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
             output
                 .writeVarInt(each.count)
                 .writeVarLong(each.step)
+                .writeVarLong(each.distance)
                 .writeBytes(each.amount.toByteArray()));
   }
 
@@ -243,13 +297,17 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     long sequence = 0;
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       var series =
-          new Series(reader.readVarInt(), reader.readVarLong(), Counters.decodeAmount(reader));
+          new Series(
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              Counters.decodeAmount(reader));
       if (series.count > MAX_PART_COUNT - parts.size()) {
         throw new MalformedDataException("cancellation has count=" + series.count + " increments");
       }
       for (int index = 0; index < series.count; index++) {
         sequence += series.step;
-        parts.add(new Part(sequence, series.amount));
+        parts.add(new Part(sequence, series.distance, series.amount));
       }
     }
     return parts;

@@ -7,6 +7,8 @@ import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives equal numbers one text, because JSON libraries return a read of 38.50 as 38.5. */
@@ -17,7 +19,10 @@ final class CanonicalNumbers {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
   /** A double keeps every number of at most this many significant digits. */
-  private static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+  static final int MAX_EXACT_DOUBLE_DIGITS = 15;
+
+  /** The 17 significant digits of a double, with a sign and a point. */
+  private static final int MAX_DOUBLE_LENGTH = 19;
 
   /** What a form can do to a value that its user has not touched. */
   enum Conversion {
@@ -72,6 +77,18 @@ final class CanonicalNumbers {
   static BigDecimal roundToDouble(BigDecimal number) {
     double rounded = number.doubleValue();
     return Double.isFinite(rounded) ? BigDecimal.valueOf(rounded) : number;
+  }
+
+  /** Returns the spellings of {@code value} with more trailing zeros, if it is a plain number. */
+  static List<Value> listPaddedNumbers(Value value) {
+    if (!(value instanceof Value.NumberValue(String text))
+        || text.chars().anyMatch(Character::isLetter)) {
+      return List.of();
+    }
+    String padded = text.contains(".") ? text : text + ".";
+    return IntStream.rangeClosed(1, MAX_DOUBLE_LENGTH - text.length())
+        .<Value>mapToObj(count -> new Value.NumberValue(padded + "0".repeat(count)))
+        .toList();
   }
 
   private void rewriteValue(int tag) {

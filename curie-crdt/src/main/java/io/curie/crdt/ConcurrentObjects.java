@@ -22,9 +22,11 @@ record ConcurrentObjects(List<Field> objects, Field shared, boolean isRetracted)
     Map<Dot, Field> objectsByDot = new HashMap<>();
     var shared = new Field(new ArrayList<>(), field.pathLength());
     long retractionMillis = Retractions.findTimeMillis(field, EntryKey.CHILD);
+    Field listed =
+        retractionMillis == 0 ? field : Retractions.replaceMembers(field, retractionMillis);
     List<Entry> markers =
-        retractionMillis == 0 ? List.of() : Retractions.createMarkers(field, retractionMillis);
-    for (Entry entry : Iterables.concat(markers, field.entries())) {
+        retractionMillis == 0 ? List.of() : Retractions.createMarkers(listed, retractionMillis);
+    for (Entry entry : Iterables.concat(markers, listed.entries())) {
       int kind = entry.getKindAt(field.pathLength());
       if (kind > EntryKey.CHILD) {
         break;

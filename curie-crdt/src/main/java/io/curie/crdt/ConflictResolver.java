@@ -6,6 +6,7 @@ import io.curie.protocol.FieldEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Evaluates a discard of some of a field's concurrent values into a {@link Resolution}. */
@@ -90,6 +91,10 @@ final class ConflictResolver {
     if (ids.containsIncrements() && !increments.isEmpty() && increments.size() < counter.size()) {
       named.add(new Field(increments, path.length));
     }
+    if (Retractions.dividesCounter(field)) {
+      checkDividesNoCounter(field.getDisplayedKind(), named, kept);
+      named.removeIf(value -> value.isAssignment() && isDerived(value));
+    }
     if (named.isEmpty()) {
       return;
     }
@@ -104,6 +109,27 @@ final class ConflictResolver {
             : new ResolutionBuilder(delta, baseline, field)
                 .build(named, kept, hiddenObjects.findUnlistedDots(path));
     delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), resolution.toBytes());
+  }
+
+  /**
+   * A resolution cannot tell the earlier increments of a run from the later ones, so it must
+   * discard all values of {@code kind}, or none that is stored.
+   */
+  private static void checkDividesNoCounter(int kind, List<Field> named, List<Field> kept) {
+    Predicate<Field> hasKind = value -> Math.max(value.getKind(), EntryKey.CHILD) == kind;
+    boolean keepsRetraction = kept.stream().anyMatch(each -> each.getKind() == EntryKey.REGISTER);
+    if (kept.stream().anyMatch(hasKind)
+        && named.stream()
+            .filter(hasKind)
+            .anyMatch(value -> keepsRetraction || value.isMap() || !isDerived(value))) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "discard would keep only a part of a counter's increments; set the field instead");
+    }
+  }
+
+  private static boolean isDerived(Field value) {
+    return Retractions.isDerived(value.entries().getFirst());
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +35,12 @@ import java.util.stream.Stream;
 final class CounterHistory {
   /** The increments of the run of {@code total} after {@code lower} and up to {@code upper}. */
   record Range(Entry total, RunPoint lower, RunPoint upper) {
+    static Range of(byte[] path, Span span) {
+      byte[] key = Counters.createTotalKey(path, span.run());
+      byte[] amount = span.upper().amount().toByteArray();
+      return new Range(Entry.of(key, amount, RevertPlan.UNTIMED_STAMP), span.lower(), span.upper());
+    }
+
     Dot getRun() {
       return Counters.getRun(total);
     }
@@ -72,6 +79,11 @@ final class CounterHistory {
     boolean isExpired() {
       return previousSequence == UNKNOWN_SEQUENCE;
     }
+
+    /** See {@link Part#distance}. */
+    long getDistance() {
+      return isExpired() ? 0 : sequence - previousSequence;
+    }
   }
 
   private final JobHistory history;
@@ -105,6 +117,9 @@ final class CounterHistory {
 
   private final List<Slot> unblockedResets = new ArrayList<>();
 
+  /** The runs that start with a revert's increment of 0, which only carries a time. */
+  private final Set<Dot> revertRuns = new HashSet<>();
+
   private boolean isKept;
 
   /** Reads the slot of {@code changes}, whose entries in the record are {@code current}. */
@@ -137,6 +152,17 @@ final class CounterHistory {
         .toList();
   }
 
+  boolean isStartedByRevert(Dot run) {
+    return revertRuns.contains(run);
+  }
+
+  boolean isRemovedByReset(Entry entry) {
+    EntryName name = EntryName.of(entry);
+    return unblockedResets.stream()
+        .flatMap(reset -> reset.listRemoved().stream())
+        .anyMatch(removed -> EntryName.of(removed).equals(name));
+  }
+
   /** Returns whether an earlier revert has read all of the job's writes to the counter. */
   boolean isObservedByRevert() {
     return history.listSteps(Role.REVERT).stream().anyMatch(this::isObservedBy);
@@ -145,6 +171,12 @@ final class CounterHistory {
   private boolean isObservedBy(Step revert) {
     return changes.stream()
         .allMatch(each -> each.step().role != Role.JOB || revert.hasObserved(each.step()));
+  }
+
+  /** Returns whether a job has written {@code entry}, so that a revert may still undo it. */
+  boolean isWrittenByAnyJob(Entry entry) {
+    Step author = history.findAuthor(entry);
+    return author != null && author.write.author().job() != null;
   }
 
   Collection<Range> listCurrentRuns() {
@@ -191,7 +223,9 @@ final class CounterHistory {
                     Subtraction.computeId(job, own.getFirst().run),
                     name,
                     own.stream()
-                        .map(each -> new Part(each.sequence, each.amount.negate()))
+                        .map(
+                            each ->
+                                new Part(each.sequence, each.getDistance(), each.amount.negate()))
                         .toList()));
           }
         });
@@ -228,6 +262,12 @@ final class CounterHistory {
     if (step.presentActor != step.write.actor()) {
       Entries.filter(slot.listAdded(), Entry::isTotal)
           .forEach(total -> formerTotals.put(EntryName.of(total), total));
+    }
+    if (step.write.operation() == Operation.REVERT) {
+      slot.listAdded().stream()
+          .filter(entry -> entry.isTotal() && Counters.isContinuable(entry))
+          .filter(total -> Counters.getAmount(total).signum() == 0)
+          .forEach(total -> revertRuns.add(total.getDot()));
     }
     if (step.role == Role.REVERT && !history.isBlocked(change)) {
       unblockedReverts.add(step);
@@ -364,8 +404,21 @@ final class CounterHistory {
             run.subMap(range.lower.sequence(), false, range.upper.sequence(), true).values());
   }
 
+  /** Returns whether each increment of {@code range} is the job's, or in {@code subtractions}. */
+  boolean isCancelled(Range range, List<Subtraction> subtractions) {
+    long distance =
+        listIncrements(range).stream().mapToLong(Increment::getDistance).sum()
+            + streamParts(range, subtractions).mapToLong(Part::distance).sum();
+    if (range.lower.sequence() == 0 && isStartedByRevert(range.getRun())) {
+      distance += range.getRun().sequence();
+    }
+    return isOnlyJob(range)
+        || (distance == range.upper.sequence() - range.lower.sequence()
+            && sumForeignIncrements(range, subtractions).signum() == 0);
+  }
+
   /** Returns whether all increments of {@code range}, which is not empty, are the job's. */
-  boolean isOnlyJob(Range range) {
+  private boolean isOnlyJob(Range range) {
     List<Increment> own = listIncrements(range);
     BigInteger sum = BigInteger.ZERO;
     long sequence = range.lower.sequence();
@@ -383,7 +436,8 @@ final class CounterHistory {
 
   void addRevertedIncrements(Set<Increment> undone) {
     for (Change change : changes) {
-      if (change.step().role == Role.REVERT) {
+      // Another job's revert removes a run only if this job's increments in it are cancelled.
+      if (change.step().write.operation() == Operation.REVERT) {
         listRemovedRanges(change.slot()).forEach(range -> undone.addAll(listIncrements(range)));
       }
     }
@@ -481,8 +535,11 @@ final class CounterHistory {
         .reduce(present == null ? 0 : present.upper.sequence(), Math::max);
   }
 
-  /** Returns the bases that the counter would have without the job's forms and resets. */
-  List<Entry> listForeignBases(List<Range> resetRanges) {
+  /**
+   * Returns the bases that the counter would have without the job's forms and resets, and without
+   * those that are {@code isOmitted}.
+   */
+  List<Entry> listForeignBases(List<Range> resetRanges, Predicate<Entry> isOmitted) {
     Map<EntryName, Entry> bases = new LinkedHashMap<>();
     Set<EntryName> discarded = new HashSet<>();
     Set<EntryName> reverted = new HashSet<>();
@@ -508,8 +565,14 @@ final class CounterHistory {
     unblockedResets.forEach(
         reset -> reset.listRemoved().forEach(entry -> discarded.remove(EntryName.of(entry))));
     List<Entry> stored = Entries.filter(current, Counters::isBase);
+    stored.removeIf(isOmitted);
+    bases.values().removeIf(isOmitted);
     stored.forEach(base -> bases.put(EntryName.of(base), base));
     bases.keySet().removeAll(reverted);
+    for (Cancellation cancellation :
+        history.listForeignCancellations(changes.getFirst().slot().key())) {
+      bases.values().removeIf(base -> cancellation.cancelsIncrement(base.getDot()));
+    }
     // A restored assignment has restored increments, which the terms of a base do not name.
     bases.values().removeIf(base -> history.isJobEntry(base) || hasRead(base, restoredDots));
     // A base replaces those whose increments its number includes. But if it has read the job's
@@ -521,29 +584,23 @@ final class CounterHistory {
         listSpans(bases.values().stream().filter(base -> !hasRead(base, jobDots)));
     List<Span> resetSpans = resetRanges.stream().map(Range::toSpan).toList();
     List<Span> currentSpans = currentRuns.values().stream().map(Range::toSpan).toList();
+    Set<Entry> overruled =
+        JobBases.findSuccessors(Entries.filter(stored, base -> !history.isJobEntry(base))).keySet();
     List<Entry> remaining = new ArrayList<>();
     for (Entry base : bases.values()) {
       Dot dot = base.getDot();
       // A base ends with the increment of its form.
-      if (stored.contains(base)
-          || (!containsIncrement(hasRead(base, jobDots) ? includedByAll : includedWithoutJob, dot)
+      if ((stored.contains(base) && !overruled.contains(base))
+          || (!BaseTerms.containsIncrement(
+                  hasRead(base, jobDots) ? includedByAll : includedWithoutJob, dot)
               && !discarded.contains(EntryName.of(base))
-              && (containsIncrement(resetSpans, dot)
-                  || (containsIncrement(currentSpans, dot)
-                      && !containsIncrement(removedSpans, dot))))) {
+              && (BaseTerms.containsIncrement(resetSpans, dot)
+                  || (BaseTerms.containsIncrement(currentSpans, dot)
+                      && !BaseTerms.containsIncrement(removedSpans, dot))))) {
         remaining.add(base);
       }
     }
     return remaining;
-  }
-
-  private static boolean containsIncrement(List<Span> spans, Dot dot) {
-    return spans.stream()
-        .anyMatch(
-            span ->
-                Actor.isSameWriter(span.run().actor(), dot.actor())
-                    && span.run().sequence() <= dot.sequence()
-                    && span.contains(span.run(), dot.sequence()));
   }
 
   private static List<Span> listSpans(Stream<Entry> bases) {
@@ -592,14 +649,16 @@ final class CounterHistory {
     for (Increment increment : listIncrements(range)) {
       sum = sum.subtract(increment.amount);
     }
-    for (Subtraction subtraction : subtractions) {
-      for (Part part :
-          subtraction.appliesTo(range.getRun()) ? subtraction.parts() : List.<Part>of()) {
-        if (range.lower.sequence() < part.sequence() && part.sequence() <= range.upper.sequence()) {
-          sum = sum.add(part.amount());
-        }
-      }
-    }
-    return sum;
+    return streamParts(range, subtractions).map(Part::amount).reduce(sum, BigInteger::add);
+  }
+
+  private static Stream<Part> streamParts(Range range, List<Subtraction> subtractions) {
+    return subtractions.stream()
+        .filter(subtraction -> subtraction.appliesTo(range.getRun()))
+        .flatMap(subtraction -> subtraction.parts().stream())
+        .filter(
+            part ->
+                range.lower.sequence() < part.sequence()
+                    && part.sequence() <= range.upper.sequence());
   }
 }

@@ -1,9 +1,14 @@
 package io.curie.crdt;
 
 import com.google.common.collect.Iterables;
+import io.curie.crdt.BaseTerms.Fallback;
+import io.curie.crdt.BaseTerms.SingleWrite;
+import io.curie.crdt.BaseTerms.Span;
 import io.curie.crdt.CounterHistory.Increment;
 import io.curie.crdt.CounterHistory.Range;
 import io.curie.crdt.JobHistory.Change;
+import io.curie.crdt.JobHistory.Role;
+import io.curie.crdt.JobHistory.Step;
 import io.curie.crdt.Subtraction.Part;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -15,9 +20,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes one counter as it would be without a job, and its difference from the record. Two sites
@@ -26,6 +35,8 @@ import java.util.stream.Collectors;
 final class CounterRevert {
   /** Bounds the size of a {@link Subtraction}, which outlasts its {@link Cancellation}. */
   private static final int MAX_PART_COUNT = 16;
+
+  private static final long NO_JOB_ID = -1;
 
   private final JobHistory history;
   private final CounterHistory counter;
@@ -63,6 +74,7 @@ final class CounterRevert {
       additions.add(cancellation.toEntry(path, RevertPlan.UNTIMED_STAMP));
     }
     restoreAssignments(resetRanges);
+    removeCancelledAssignments();
     List<Entry> target = applyPlan(current);
     boolean isCorrected =
         counter.mayHaveBeenCorrected()
@@ -70,9 +82,15 @@ final class CounterRevert {
     isKept |= isCorrected;
     if (isCorrected || (!hasJobEntries && isEquivalent(target, current))) {
       removals.clear();
-      // A form in another site may have read the job's writes before their removal.
+      // A form in another site may have read the job's writes before their removal, and the revert
+      // of another job may undo that removal.
       boolean mayHaveBase =
-          !isCorrected && !counter.isObservedByRevert() && listAssignedAmounts(current).isEmpty();
+          !isCorrected
+              && !counter.isObservedByRevert()
+              && (listAssignedAmounts(current).isEmpty()
+                  || current.stream()
+                      .filter(Counters::isProperAssignment)
+                      .anyMatch(counter::isWrittenByAnyJob));
       additions.removeIf(entry -> !mayHaveBase || !Counters.isCancellation(entry));
     }
   }
@@ -128,7 +146,23 @@ final class CounterRevert {
         .collect(Collectors.toSet());
   }
 
-  /** Removes each run that has only the job's increments, and subtracts them from the others. */
+  private List<Subtraction> listForeignSubtractions(List<Entry> entries) {
+    return Subtraction.listEffective(entries).stream()
+        .filter(subtraction -> !counter.isOwnSubtraction(subtraction))
+        .toList();
+  }
+
+  /** Returns whether {@code subtraction} is the job's, or applies to no run that remains. */
+  private boolean isObsolete(Subtraction subtraction) {
+    return counter.isOwnSubtraction(subtraction)
+        || counter.listCurrentRuns().stream()
+            .noneMatch(
+                run -> subtraction.appliesTo(run.getRun()) && !removals.contains(run.total()));
+  }
+
+  /**
+   * Removes each run in which no increment would count, and subtracts the job's from the others.
+   */
   private void cancelIncrements(List<Range> resetRanges) {
     Set<Increment> undone = new HashSet<>();
     resetRanges.forEach(range -> undone.addAll(counter.listIncrements(range)));
@@ -150,7 +184,7 @@ final class CounterRevert {
       own.stream()
           .filter(each -> includedSequences.stream().allMatch(last -> last < each.sequence()))
           .forEach(undone::add);
-      if (counter.isOnlyJob(run)) {
+      if (counter.isCancelled(run, listForeignSubtractions(current))) {
         removals.add(run.total());
         additions.add(Counters.createFloor(run.total()));
       } else {
@@ -165,9 +199,7 @@ final class CounterRevert {
     }
     removals.addAll(
         Entries.filter(
-            current,
-            entry ->
-                Counters.isSubtraction(entry) && counter.isOwnSubtraction(Subtraction.of(entry))));
+            current, entry -> Counters.isSubtraction(entry) && isObsolete(Subtraction.of(entry))));
     partsByRun.forEach(
         (run, parts) -> {
           parts.sort(Comparator.comparingLong(Part::sequence));
@@ -181,12 +213,12 @@ final class CounterRevert {
               subtraction.toEntry(path, formerStamps.getOrDefault(run, RevertPlan.UNTIMED_STAMP)));
         });
     counter.addRevertedIncrements(undone);
-    for (Entry base : Entries.filter(current, Counters::isBase)) {
+    for (Entry base : Entries.filter(current, Counters::hasTerms)) {
       BaseTerms terms = BaseTerms.of(base);
       counter
           .streamIncrements()
           .filter(each -> terms.containsIncrement(each.presentRun(), each.sequence()))
-          .filter(_ -> current.stream().noneMatch(Counters::isProperAssignment))
+          .filter(_ -> !Counters.isBase(base) || listAssignedAmounts(current).isEmpty())
           .forEach(undone::add);
     }
     isKept |=
@@ -200,14 +232,17 @@ final class CounterRevert {
     List<Part> parts = new ArrayList<>();
     int groupSize = Math.ceilDiv(own.size(), MAX_PART_COUNT);
     BigInteger amount = BigInteger.ZERO;
+    long distance = 0;
     for (int index = 0; index < own.size(); index++) {
       long sequence = own.get(index).sequence();
       long next = index + 1 < own.size() ? own.get(index + 1).sequence() : Long.MAX_VALUE;
       amount = amount.subtract(own.get(index).amount());
+      distance += own.get(index).getDistance();
       if (next == Long.MAX_VALUE
           || (index + 1) % groupSize == 0
           || includedSequences.stream().anyMatch(last -> sequence <= last && last < next)) {
-        parts.add(new Part(sequence, amount));
+        parts.add(new Part(sequence, distance, amount));
+        distance = 0;
         amount = BigInteger.ZERO;
       }
     }
@@ -232,36 +267,50 @@ final class CounterRevert {
     Map<Long, Entry> removedIncrements = new LinkedHashMap<>();
     for (Entry entry : removed) {
       Long id = Counters.findIncrementId(entry);
-      if (id != null) {
+      if (id != null && !isCancelledByOtherJob(entry)) {
         removedIncrements.putIfAbsent(id, entry);
       }
     }
     remaining.forEach(entry -> removedIncrements.remove(Counters.findIncrementId(entry)));
-    List<Subtraction> subtractions =
-        Subtraction.listEffective(List.copyOf(concatenate(removed, remaining))).stream()
-            .filter(subtraction -> !counter.isOwnSubtraction(subtraction))
-            .toList();
+    List<Subtraction> subtractions = listCancelledIncrements(concatenate(removed, current));
 
     List<Entry> present = Entries.filter(remaining, Counters::isProperAssignment);
-    List<Entry> assignments = concatenate(present, Entries.filter(removed, Counters::isAssignment));
+    List<Entry> replaced = Entries.filter(present, entry -> findOwnFallback(entry) != null);
+    present.removeAll(replaced);
+    removals.addAll(replaced);
+    List<Entry> assignments = new ArrayList<>(present);
+    for (Entry entry : concatenate(replaced, Entries.filter(removed, Counters::isAssignment))) {
+      Fallback fallback = findOwnFallback(entry);
+      if (fallback != null) {
+        assignments.addAll(fallback.assignments());
+      } else if (counter.isRemovedByReset(entry) || !isCancelledByOtherJob(entry)) {
+        assignments.add(entry);
+      }
+    }
+    applyCancellations(assignments);
+    assignments.subList(present.size(), assignments.size()).removeIf(this::isCancelled);
     List<Stamp> stamps = new ArrayList<>();
     removedIncrements.values().forEach(entry -> stamps.add(entry.stamp()));
     resetRanges.stream()
-        .filter(range -> !counter.isOnlyJob(range))
+        .filter(range -> !counter.isCancelled(range, subtractions))
         .forEach(range -> stamps.add(counter.findForeignTotal(range.total()).stamp()));
     if (assignments.isEmpty()) {
-      assignments.addAll(
-          convertBases(resetRanges, removedIncrements, subtractions, !stamps.isEmpty()));
-    }
-    if (assignments.isEmpty() && !stamps.isEmpty()) {
-      assignments.add(
-          Counters.createAssignment(
-              path, BigInteger.ZERO, List.of(), omitEventTime(combineStamps(stamps))));
+      LongFunction<List<Entry>> converter =
+          omittedJobId ->
+              convertBases(
+                  counter.listForeignBases(
+                      resetRanges, base -> BaseTerms.of(base).jobId() == omittedJobId),
+                  resetRanges,
+                  removedIncrements,
+                  subtractions,
+                  stamps);
+      converter.apply(NO_JOB_ID).forEach(entry -> assignments.add(addFallbacks(entry, converter)));
     }
     List<Entry> ties =
         RevertPlanner.selectTies(present, assignments.subList(present.size(), assignments.size()));
     // Concurrent reverts each restore a copy, and restoring all copies would double them.
     Set<Map.Entry<Long, ByteBuffer>> contents = new HashSet<>();
+    Set<Stamp> formerStamps = new HashSet<>();
     for (int index = 0; index < assignments.size(); index++) {
       Entry former = assignments.get(index);
       Entry restored = addRemoved(former, resetRanges, removedIncrements, subtractions);
@@ -273,11 +322,119 @@ final class CounterRevert {
         }
         removals.add(former);
       }
-      if (isNew) {
+      if (isNew && formerStamps.add(Slot.getSiteStamp(former))) {
         additions.add(restored);
       }
     }
     restoreTimes(stamps);
+  }
+
+  /**
+   * Returns null unless another job's revert has converted this job's base to {@code assignment}.
+   */
+  private @Nullable Fallback findOwnFallback(Entry assignment) {
+    BaseTerms terms = Counters.hasTerms(assignment) ? BaseTerms.of(assignment) : BaseTerms.EMPTY;
+    return terms.jobId() == JobBases.computeJobId(job) ? terms.fallback() : null;
+  }
+
+  /** The number of another job's form must not outlast that job's revert. */
+  private Entry addFallbacks(Entry assignment, LongFunction<List<Entry>> converter) {
+    BaseTerms terms = BaseTerms.of(assignment);
+    if (terms.jobId() == 0) {
+      return assignment;
+    }
+    List<Entry> fallbacks = converter.apply(terms.jobId());
+    return Counters.replaceTerms(
+        assignment,
+        Counters.getAmount(assignment),
+        Counters.listIncludedFloors(assignment),
+        terms.withJob(
+            terms.jobId(),
+            new Fallback(
+                assignment.getDot(),
+                fallbacks.isEmpty()
+                    ? List.of(createEmptyAssignment(assignment.stamp()))
+                    : fallbacks)),
+        assignment.stamp());
+  }
+
+  private Entry createEmptyAssignment(Stamp stamp) {
+    return Counters.createRestored(
+        path, BigInteger.ZERO, List.of(), BaseTerms.EMPTY, omitEventTime(stamp));
+  }
+
+  /** Returns what the reverts of other jobs have cancelled, as exactly as it is known. */
+  private List<Subtraction> listCancelledIncrements(List<Entry> entries) {
+    Map<Long, Subtraction> subtractions = new TreeMap<>();
+    listForeignSubtractions(entries).forEach(each -> subtractions.put(each.id(), each));
+    for (Cancellation cancellation : listForeignCancellations()) {
+      for (Subtraction exact : cancellation.toSubtractions()) {
+        subtractions.merge(
+            exact.id(),
+            exact,
+            (known, _) -> known.getLastSequence() > exact.getLastSequence() ? known : exact);
+      }
+    }
+    return List.copyOf(subtractions.values());
+  }
+
+  private boolean isCancelledByOtherJob(Entry singleWrite) {
+    return listForeignCancellations().stream()
+        .anyMatch(each -> each.cancelsSingleWrite(singleWrite.getDot()));
+  }
+
+  private List<Cancellation> listForeignCancellations() {
+    return history.listForeignCancellations(EntryKey.appendKind(path, EntryKey.COUNTER));
+  }
+
+  /**
+   * Takes the writes of this job and of the reverted ones out of the mutable {@code assignments}.
+   */
+  private void applyCancellations(List<Entry> assignments) {
+    listForeignCancellations().forEach(cancellation -> cancellation.applyTo(assignments));
+    // A rejoin does not rename the runs in the history's entries.
+    counter.createCancellation(Increment::run, removals).applyTo(assignments);
+    counter.createCancellation(Increment::presentRun, removals).applyTo(assignments);
+  }
+
+  /** Removes what another job's revert has restored, if none of it counts any more. */
+  private void removeCancelledAssignments() {
+    List<Entry> assignments = Entries.filter(applyPlan(current), Counters::isProperAssignment);
+    boolean areAllCancelled = assignments.stream().allMatch(this::isCancelled);
+    // Beside other assignments, one that has always added 0 stands for the number of a form.
+    Slot.subtract(assignments, additions).stream()
+        .filter(this::isCancelled)
+        .filter(each -> areAllCancelled || !BaseTerms.of(each).spans().isEmpty())
+        .forEach(removals::add);
+    // What remains of restoreTimes must not keep the counter present.
+    List<Entry> totals = Entries.filter(applyPlan(current), Entry::isTotal);
+    if (totals.stream().allMatch(this::isRestoredTime)) {
+      removals.addAll(totals);
+      totals.forEach(total -> additions.add(Counters.createFloor(total)));
+    }
+  }
+
+  private boolean isRestoredTime(Entry total) {
+    return counter.isStartedByRevert(Counters.getRun(total))
+        && Counters.getRun(total).equals(total.getDot());
+  }
+
+  private boolean isCancelled(Entry assignment) {
+    if (!Counters.hasTerms(assignment)
+        || Counters.isBase(assignment)
+        || Counters.getAmount(assignment).signum() != 0) {
+      return false;
+    }
+    BaseTerms terms = BaseTerms.of(assignment);
+    List<Subtraction> subtractions = listCancelledIncrements(current);
+    List<Cancellation> cancellations = new ArrayList<>(listForeignCancellations());
+    cancellations.add(counter.createCancellation(Increment::run, removals));
+    return terms.singleWrites().stream()
+            .allMatch(
+                write ->
+                    cancellations.stream().anyMatch(each -> each.cancelsSingleWrite(write.dot())))
+        && terms.spans().stream()
+            .allMatch(span -> counter.isCancelled(Range.of(path, span), subtractions));
   }
 
   /** An assignment that only stands for increments must not refuse the late ones. */
@@ -320,24 +477,29 @@ final class CounterRevert {
   }
 
   /**
-   * Returns, for each foreign base, an assignment of what it adds to the remaining and the restored
-   * increments. Returns none if the record's own bases suffice, and not {@code restoresIncrements}.
+   * Returns, for each of the mutable list of {@code bases}, an assignment of what it adds to the
+   * remaining and the restored increments, which have {@code stamps}. Returns none if the record's
+   * own bases suffice, and at least one if there are such increments.
    */
   private List<Entry> convertBases(
+      List<Entry> bases,
       List<Range> resetRanges,
       Map<Long, Entry> removedIncrements,
       List<Subtraction> subtractions,
-      boolean restoresIncrements) {
+      List<Stamp> stamps) {
+    if (bases.isEmpty() && !stamps.isEmpty()) {
+      return List.of(createEmptyAssignment(combineStamps(stamps)));
+    }
     List<Entry> totals = Counters.selectIncrements(current);
     Set<Long> countedIds = new HashSet<>(removedIncrements.keySet());
     countedIds.addAll(Counters.collectIdempotentFloors(applyPlan(totals)).keySet());
     List<Entry> assignments = new ArrayList<>();
-    List<Entry> bases = counter.listForeignBases(resetRanges);
-    history
-        .listForeignCancellations(EntryKey.appendKind(path, EntryKey.COUNTER))
-        .forEach(cancellation -> cancellation.applyTo(bases));
-    // A rejoin does not rename the runs in the history's bases.
-    counter.createCancellation(Increment::run, removals).applyTo(bases);
+    applyCancellations(bases);
+    // The assignment stands only for the increments that neither remain nor are restored.
+    List<Span> countedSpans =
+        Stream.concat(counter.listCurrentRuns().stream(), resetRanges.stream())
+            .map(Range::toSpan)
+            .toList();
     for (Entry former : bases) {
       Entry renamed = current.contains(former) ? former : counter.addRenamedFloors(former);
       List<Entry> entries = applyPlan(concatenate(totals, List.of(renamed)));
@@ -345,58 +507,47 @@ final class CounterRevert {
       BaseTerms terms = BaseTerms.of(base);
       BigInteger amount =
           Counters.getValue(entries).subtract(Counters.getValue(Counters.removeBases(entries)));
-      List<Entry> floors = listRemovedFloors(base, entries);
+      List<Entry> floors = new ArrayList<>();
       for (Range range : resetRanges) {
-        // addRemoved skips a range that one of the floors includes.
-        RunPoint included = getIncludedPoint(floors, range);
-        var rest = new Range(range.total(), range.lower().max(included), range.upper());
-        for (Range common : intersect(rest, terms)) {
+        for (Range common : intersect(range, terms)) {
           amount = amount.subtract(counter.sumForeignIncrements(common, subtractions));
         }
       }
+      List<Dot> countedWrites = new ArrayList<>();
       for (Entry floor : Counters.collectIdempotentFloors(List.of(base)).values()) {
         Long id = Counters.findIncrementId(floor);
         if (!countedIds.contains(id)) {
           floors.add(floor);
-        } else if (removedIncrements.containsKey(id)
+          continue;
+        }
+        countedWrites.add(Counters.getRun(floor));
+        if (removedIncrements.containsKey(id)
             && terms.containsSingleWrite(Counters.getRun(floor))) {
           amount = amount.subtract(Counters.getAmount(floor));
         }
       }
       floors.sort(Entry::compareKey);
-      assignments.add(Counters.createAssignment(path, amount, floors, omitEventTime(base.stamp())));
+      var rest =
+          new BaseTerms(
+              terms.spans().stream().flatMap(span -> span.subtract(countedSpans).stream()).toList(),
+              terms.singleWrites().stream()
+                  .filter(
+                      write ->
+                          countedWrites.stream()
+                              .noneMatch(dot -> BaseTerms.isSameDot(dot, write.dot())))
+                  .toList(),
+              terms.cancelledSequences(),
+              terms.jobId(),
+              null);
+      assignments.add(
+          Counters.createRestored(path, amount, floors, rest, omitEventTime(base.stamp())));
     }
     List<Entry> converted = concatenate(applyPlan(totals), assignments.stream().sorted().toList());
-    return restoresIncrements
+    return !stamps.isEmpty()
             || (!assignments.isEmpty()
                 && !Counters.listValues(converted).equals(Counters.listValues(applyPlan(current))))
         ? assignments
         : List.of();
-  }
-
-  /**
-   * Returns floors for the increments that {@code base} sums and {@code entries} have lost. With
-   * them in the base's assignment, the revert of their removal does not add them again. A floor
-   * includes its run from the start, so there is none for a run that the base sums only in part.
-   */
-  private static List<Entry> listRemovedFloors(Entry base, List<Entry> entries) {
-    List<BaseTerms.Span> spans = BaseTerms.of(base).spans();
-    List<Entry> floors = new ArrayList<>();
-    for (Entry included :
-        Entries.filter(Counters.listIncludedFloors(base), Counters::isContinuable)) {
-      List<Entry> run = Counters.listRemainingRun(included, entries);
-      Entry floor = run.isEmpty() ? included : run.getLast();
-      if (floor.isFloor()
-          && spans.stream()
-              .anyMatch(
-                  span ->
-                      span.lower().sequence() == 0
-                          && span.contains(
-                              Counters.getRun(floor), Counters.getLastSequence(floor)))) {
-        floors.add(floor);
-      }
-    }
-    return floors;
   }
 
   private static List<Range> intersect(Range range, BaseTerms terms) {
@@ -419,6 +570,21 @@ final class CounterRevert {
     return entries;
   }
 
+  /**
+   * The revert of an assignment's job can still cancel its number, unless a reset had removed it,
+   * or it includes increments.
+   */
+  private BaseTerms getTerms(Entry assignment) {
+    if (Counters.hasTerms(assignment)) {
+      return BaseTerms.of(assignment);
+    }
+    SingleWrite number =
+        !counter.isRemovedByReset(assignment) && Counters.listIncludedFloors(assignment).isEmpty()
+            ? new SingleWrite(assignment.getDot(), Counters.getAmount(assignment))
+            : new SingleWrite(RevertPlan.UNTIMED_STAMP.dot(), Counters.getAmount(assignment));
+    return new BaseTerms(List.of(), List.of(number), Map.of());
+  }
+
   /** Returns {@code assignment} plus the removed foreign increments that it does not include. */
   private Entry addRemoved(
       Entry assignment,
@@ -426,6 +592,15 @@ final class CounterRevert {
       Map<Long, Entry> removedIncrements,
       List<Subtraction> subtractions) {
     BigInteger amount = Counters.getAmount(assignment);
+    BaseTerms terms = getTerms(assignment);
+    Fallback fallback =
+        terms.fallback() == null
+            ? null
+            : terms
+                .fallback()
+                .mapAssignments(
+                    each -> addRemoved(each, resetRanges, removedIncrements, subtractions));
+    List<Span> spans = new ArrayList<>();
     List<Entry> versions =
         concatenate(List.of(assignment), counter.listVersionsAtResets(assignment));
     for (Range range : resetRanges) {
@@ -433,20 +608,52 @@ final class CounterRevert {
           versions.stream()
               .map(each -> getIncludedPoint(each, range))
               .reduce(range.lower(), RunPoint::max);
-      var rest = new Range(range.total(), lower, range.upper());
-      if (!rest.isEmpty()) {
-        amount = amount.add(counter.sumForeignIncrements(rest, subtractions));
+      if (lower.sequence() < range.upper().sequence()) {
+        spans.addAll(new Span(range.getRun(), lower, range.upper()).subtract(terms.spans()));
       }
+    }
+    spans.removeIf(span -> counter.isCancelled(Range.of(path, span), subtractions));
+    Map<Long, Long> cancelledSequences = new TreeMap<>(terms.cancelledSequences());
+    for (Span span : spans) {
+      Range range = Range.of(path, span);
+      amount = amount.add(counter.sumForeignIncrements(range, subtractions));
+      subtractions.stream()
+          .filter(each -> each.appliesTo(span.run()))
+          .forEach(each -> cancelledSequences.merge(each.id(), each.getLastSequence(), Math::max));
+      // An earlier revert of this job may have cancelled an increment that a discard has chosen.
+      Stream.concat(
+              Stream.of(span.run()), counter.listIncrements(range).stream().map(Increment::run))
+          .distinct()
+          .map(run -> Subtraction.computeId(job, run))
+          .forEach(id -> cancelledSequences.merge(id, span.upper().sequence(), Math::max));
     }
     List<Entry> floors = new ArrayList<>(Counters.listIncludedFloors(assignment));
+    List<SingleWrite> singleWrites = new ArrayList<>(terms.singleWrites());
     Set<Long> includedIds = Counters.collectIdempotentFloors(List.of(assignment)).keySet();
-    for (Map.Entry<Long, Entry> increment : removedIncrements.entrySet()) {
-      if (!includedIds.contains(increment.getKey())) {
-        amount = amount.add(Counters.getAmount(increment.getValue()));
-        floors.add(Counters.createFloor(increment.getValue()));
-      }
+    removedIncrements.forEach(
+        (id, increment) -> {
+          if (!includedIds.contains(id)) {
+            Step author = history.findAuthor(increment);
+            boolean isChosen = author != null && author.role == Role.JOB;
+            Dot dot = isChosen ? RevertPlan.UNTIMED_STAMP.dot() : increment.getDot();
+            singleWrites.add(new SingleWrite(dot, Counters.getAmount(increment)));
+            floors.add(Counters.createFloor(increment));
+          }
+        });
+    if (spans.isEmpty()
+        && singleWrites.equals(terms.singleWrites())
+        && Objects.equals(fallback, terms.fallback())) {
+      return assignment;
+    }
+    for (SingleWrite write :
+        singleWrites.subList(terms.singleWrites().size(), singleWrites.size())) {
+      amount = amount.add(write.amount());
     }
     floors.sort(Entry::compareKey);
-    return Counters.createAssignment(path, amount, floors, assignment.stamp());
+    spans.addAll(terms.spans());
+    var sum =
+        new BaseTerms(
+            BaseTerms.mergeSpans(spans), singleWrites, cancelledSequences, terms.jobId(), fallback);
+    return Counters.createRestored(path, amount, floors, sum, assignment.stamp());
   }
 }

@@ -6,6 +6,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.MalformedDataException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,12 +34,15 @@ import org.jspecify.annotations.Nullable;
  * is an assignment of that number, which changes nothing while the increments that it includes
  * remain. After their concurrent removal, the counter is the entered number instead of the bare
  * difference. A base has no effect beside a proper assignment. It outlasts a removal, but not a
- * revert: a {@link Cancellation} takes the job's writes out of its number.
+ * revert: a {@link Cancellation} takes the job's writes out of its number. It does the same to a
+ * restored assignment, with which another job's revert has brought back removed increments.
  *
  * <pre>
- * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot [BASE] | (CONDITIONAL | CANCELLATION) dot
+ * run         = dot [IDEMPOTENT long(id)] | ASSIGNMENT dot [BASE | RESTORED]
+ *             | (CONDITIONAL | CANCELLATION | ELEMENT_TOMBSTONE) dot
  * total value = [list(bytes(key of a floor) bytes(floor value)) in an assignment]
- *               [bytes(details) in a base or a subtraction] amount
+ *               [bytes(details) in a base, a restored assignment or a subtraction]
+ *               [{@link IncrementTimes}] amount
  * floor value = varint(sequence of the observed total) amount
  *             | varint(sequence of the writer's last change) total value of an assignment
  *             | varint(sequence of its own dot) bytes(cancellation) amount
@@ -50,6 +54,7 @@ final class Counters {
   static final int SUBTRACTION = 4;
 
   private static final int BASE = 5;
+  private static final int RESTORED = 6;
 
   /** Above the first byte of any dot, so a counter's assignments are its last entries. */
   private static final byte ASSIGNMENT = (byte) 0x80;
@@ -60,6 +65,9 @@ final class Counters {
   /** Follows the conditional floors, which it needs to have been applied. */
   private static final byte CANCELLATION = (byte) 0x82;
 
+  /** See {@link ElementTombstones}, which are no part of a counter. */
+  private static final byte ELEMENT_TOMBSTONE = (byte) 0x83;
+
   /** Of assignments: the bases last, and otherwise the latest first. */
   private static final Comparator<Entry> DISPLAY_ORDER =
       Comparator.comparing(Counters::isBase).thenComparing(Entry::stamp, Comparator.reverseOrder());
@@ -69,7 +77,7 @@ final class Counters {
   /** Returns an assignment whose {@code amount} includes the increments up to {@code floors}. */
   static Entry createAssignment(byte[] path, BigInteger amount, List<Entry> floors, Stamp stamp) {
     return Entry.of(
-        createAssignmentKey(path, stamp.dot(), /* isBase= */ false),
+        createAssignmentKey(path, stamp.dot(), EntryKey.TOTAL),
         appendAssignedValue(new ByteWriter(), amount, floors),
         stamp);
   }
@@ -77,8 +85,29 @@ final class Counters {
   /** Like {@link #createAssignment}, for the base of a difference. */
   static Entry createBase(
       byte[] path, BigInteger amount, List<Entry> floors, BaseTerms terms, Stamp stamp) {
+    return createWithTerms(path, BASE, amount, floors, terms, stamp);
+  }
+
+  /**
+   * Like {@link #createAssignment}, for a number that has the removed increments of {@code terms}.
+   */
+  static Entry createRestored(
+      byte[] path, BigInteger amount, List<Entry> floors, BaseTerms terms, Stamp stamp) {
+    return createWithTerms(path, RESTORED, amount, floors, terms, stamp);
+  }
+
+  /** Returns a changed copy of an {@code entry} that {@link #hasTerms}. */
+  static Entry replaceTerms(
+      Entry entry, BigInteger amount, List<Entry> floors, BaseTerms terms, Stamp stamp) {
+    byte[] path = entry.copyPrefix(entry.pathLength());
+    return createWithTerms(path, getAssignmentType(entry), amount, floors, terms, stamp)
+        .withOrdinal(entry.ordinal());
+  }
+
+  private static Entry createWithTerms(
+      byte[] path, int type, BigInteger amount, List<Entry> floors, BaseTerms terms, Stamp stamp) {
     return Entry.of(
-        createAssignmentKey(path, stamp.dot(), /* isBase= */ true),
+        createAssignmentKey(path, stamp.dot(), type),
         appendDetails(appendFloors(new ByteWriter(), floors), terms.toBytes(), amount),
         stamp);
   }
@@ -91,6 +120,26 @@ final class Counters {
         appendDetails(
             new ByteWriter().writeVarLong(stamp.dot().sequence()), details, BigInteger.ZERO),
         stamp);
+  }
+
+  static byte[] createElementTombstonePrefix(byte[] path) {
+    return EntryKey.concatenate(path, new byte[] {EntryKey.COUNTER, ELEMENT_TOMBSTONE});
+  }
+
+  static byte[] createElementTombstoneKey(byte[] path, Dot dot) {
+    var key = new ByteWriter().writeRaw(createElementTombstonePrefix(path));
+    DotCodec.encode(dot, key);
+    return key.writeByte(EntryKey.FLOOR).toByteArray();
+  }
+
+  static boolean isElementTombstone(Entry entry) {
+    return entry.getKind() == EntryKey.COUNTER
+        && entry.bytes()[entry.offset() + entry.pathLength() + 1] == ELEMENT_TOMBSTONE;
+  }
+
+  /** Returns whether {@code entry} is a floor that all sites need, and that ends no run. */
+  static boolean isFloorWithDetails(Entry entry) {
+    return isCancellation(entry) || isElementTombstone(entry);
   }
 
   static byte[] appendDetails(ByteWriter value, byte[] details, BigInteger amount) {
@@ -118,12 +167,12 @@ final class Counters {
     return copy.withOrdinal(entry.ordinal());
   }
 
-  /** The copy of a base is a base. */
+  /** The copy has the type and the terms of {@code entry}. */
   private static Entry copyAssignment(
       Entry entry, BigInteger amount, List<Entry> floors, Stamp stamp) {
     byte[] path = entry.copyPrefix(entry.pathLength());
-    return isBase(entry)
-        ? createBase(path, amount, floors, BaseTerms.of(entry), stamp)
+    return hasTerms(entry)
+        ? replaceTerms(entry, amount, floors, BaseTerms.of(entry), stamp)
         : createAssignment(path, amount, floors, stamp);
   }
 
@@ -195,11 +244,11 @@ final class Counters {
     return floorsById;
   }
 
-  private static byte[] createAssignmentKey(byte[] path, Dot run, boolean isBase) {
+  private static byte[] createAssignmentKey(byte[] path, Dot run, int type) {
     var writer = new ByteWriter().writeRaw(createAssignmentPrefix(path));
     DotCodec.encode(run, writer);
-    if (isBase) {
-      writer.writeByte(BASE);
+    if (type != EntryKey.TOTAL) {
+      writer.writeByte(type);
     }
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
   }
@@ -228,12 +277,21 @@ final class Counters {
   }
 
   static boolean isBase(Entry entry) {
-    if (!isAssignment(entry)) {
-      return false;
-    }
-    ByteReader suffix = readRun(entry);
+    return isAssignment(entry) && getAssignmentType(entry) == BASE;
+  }
+
+  /**
+   * Returns whether {@code entry} is a base or a restored assignment, and has {@link BaseTerms}.
+   */
+  static boolean hasTerms(Entry entry) {
+    return isAssignment(entry) && getAssignmentType(entry) > EntryKey.FLOOR;
+  }
+
+  /** Returns the byte that follows the dot in the key of an {@code assignment}. */
+  private static int getAssignmentType(Entry assignment) {
+    ByteReader suffix = readRun(assignment);
     DotCodec.decode(suffix);
-    return suffix.readByte() == BASE;
+    return suffix.readByte();
   }
 
   static boolean isProperAssignment(Entry entry) {
@@ -244,7 +302,15 @@ final class Counters {
    * Returns the assignment or base that gives a counter's {@code entries} their displayed value.
    */
   static @Nullable Entry findDisplayedAssignment(List<Entry> entries) {
-    return entries.stream().filter(Counters::isAssignment).min(DISPLAY_ORDER).orElse(null);
+    List<Entry> assignments = Entries.filter(entries, Counters::isAssignment);
+    return assignments.isEmpty()
+        ? null
+        : Collections.min(assignments, orderAssignments(JobBases.findSuccessors(assignments)));
+  }
+
+  private static Comparator<Entry> orderAssignments(Map<Entry, Entry> successors) {
+    return Comparator.<Entry, Boolean>comparing(successors::containsKey)
+        .thenComparing(DISPLAY_ORDER);
   }
 
   static List<Entry> removeBases(List<Entry> entries) {
@@ -336,7 +402,8 @@ final class Counters {
 
   private static ByteReader readRun(Entry entry) {
     ByteReader suffix = entry.readKeySuffix();
-    suffix.skip(isAssignment(entry) || isConditionalFloor(entry) || isCancellation(entry) ? 1 : 0);
+    suffix.skip(
+        isAssignment(entry) || isConditionalFloor(entry) || isFloorWithDetails(entry) ? 1 : 0);
     return suffix;
   }
 
@@ -353,6 +420,16 @@ final class Counters {
         EntryKey.appendKind(total.copyPrefix(total.keyLength() - 1), EntryKey.FLOOR),
         value.writeRaw(getAmount(total).toByteArray()).toByteArray(),
         total.stamp());
+  }
+
+  /** Returns a total or a floor with its whole run renamed to {@code run}. */
+  static Entry renameRun(Entry entry, Dot run, Stamp stamp) {
+    Entry moved = moveToRun(entry, run, BigInteger.ZERO, stamp);
+    return Entry.of(
+            moved.copyPrefix(moved.keyLength()),
+            entry.readValue().readRaw(entry.valueLength()),
+            stamp)
+        .withOrdinal(entry.ordinal());
   }
 
   /** Returns a total or a floor as one of {@code run}, with its amount lowered by {@code base}. */
@@ -372,7 +449,10 @@ final class Counters {
 
   private static byte[] createKeyInRun(Entry entry, byte[] path, Dot run) {
     if (isAssignment(entry)) {
-      return createAssignmentKey(path, run, isBase(entry));
+      return createAssignmentKey(path, run, getAssignmentType(entry));
+    }
+    if (isElementTombstone(entry)) {
+      return createElementTombstoneKey(path, run);
     }
     if (isSubtraction(entry)) {
       return Subtraction.replaceDotInKey(entry, run);
@@ -402,8 +482,10 @@ final class Counters {
 
   static BigInteger getAmount(Entry entry) {
     ByteReader reader = skipFloors(entry);
-    if (entry.isFloor() ? isCancellation(entry) : isBase(entry) || isSubtraction(entry)) {
+    if (entry.isFloor() ? isFloorWithDetails(entry) : hasTerms(entry) || isSubtraction(entry)) {
       reader.skip(reader.readVarInt());
+    } else if (IncrementTimes.hasTimes(entry)) {
+      IncrementTimes.readTimes(reader);
     }
     return readAmount(reader);
   }
@@ -447,13 +529,11 @@ final class Counters {
   static BigInteger getValue(List<Entry> entries) {
     BigInteger sum = BigInteger.ZERO;
     Set<Long> ids = null;
-    Entry latestAssignment = null;
+    boolean hasAssignment = false;
     boolean hasSubtraction = false;
     for (Entry entry : entries) {
       if (isAssignment(entry)) {
-        if (latestAssignment == null || DISPLAY_ORDER.compare(entry, latestAssignment) < 0) {
-          latestAssignment = entry;
-        }
+        hasAssignment = true;
         continue;
       }
       if (isSubtraction(entry)) {
@@ -472,6 +552,7 @@ final class Counters {
     if (hasSubtraction) {
       sum = sum.add(Subtraction.sumParts(entries, List.of()));
     }
+    Entry latestAssignment = hasAssignment ? findDisplayedAssignment(entries) : null;
     return latestAssignment == null
         ? sum
         : sum.add(getOffset(latestAssignment, entries, ids == null ? Set.of() : ids));
@@ -545,13 +626,15 @@ final class Counters {
             .filter(Objects::nonNull)
             .collect(Collectors.toSet());
     List<Entry> assignments = Entries.filter(entries, Counters::isAssignment);
-    assignments.sort(DISPLAY_ORDER);
+    Map<Entry, Entry> successors = JobBases.findSuccessors(assignments);
+    assignments.sort(orderAssignments(successors));
     Map<BigInteger, List<Field>> groups = new LinkedHashMap<>();
     for (Entry assignment : assignments) {
       // A base without effect shares the fate of the displayed value.
       boolean isOverruled = isBase(assignment) && !isBase(assignments.getFirst());
-      BigInteger value =
-          sum.add(getOffset(isOverruled ? assignments.getFirst() : assignment, entries, ids));
+      Entry effective =
+          isOverruled ? assignments.getFirst() : successors.getOrDefault(assignment, assignment);
+      BigInteger value = sum.add(getOffset(effective, entries, ids));
       Entry copy = copyAssignment(assignment, value, List.of(), assignment.stamp());
       groups
           .computeIfAbsent(value, _ -> new ArrayList<>(1))

@@ -221,7 +221,7 @@ public final class CrdtRecord {
         getOldestSequences(),
         stateDigest,
         computeStateTag(stateDigest),
-        removeOrphanFloors(counterEntries),
+        removeOrphanFloors(counterEntries).stream().map(IncrementTimes::removeTimes).toList(),
         ObservedValues.ofRead(this, fields),
         ReadScope.ofRead(this, fields),
         ReadContext.NO_BRANCH_IDS);

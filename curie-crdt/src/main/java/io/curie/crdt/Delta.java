@@ -108,6 +108,11 @@ public final class Delta {
     return new Delta(new ByteReader(writer.array(), 0, writer.size()));
   }
 
+  /** Returns a delta of the same write with other prefixes and entries. */
+  Delta replaceContent(List<byte[]> clearedPrefixes, List<Entry> newEntries) {
+    return create(stamp, clearedDots, clearedPrefixes, newEntries, List.copyOf(sparedIds));
+  }
+
   /** Decodes {@code bytes}, which the delta retains. */
   public static Delta fromBytes(byte[] bytes) {
     return decode(new ByteReader(bytes));

@@ -208,7 +208,7 @@ final class DeltaBuilder {
   }
 
   boolean isObserved(Entry entry) {
-    return context == null || context.observes(entry);
+    return context == null || context.observes(entry) || Retractions.isDerived(entry);
   }
 
   /** Checks that a context without a scope has a fingerprint of {@code entry}. */
@@ -479,44 +479,19 @@ final class DeltaBuilder {
   void incrementCounter(byte[] path, BigInteger amount) {
     List<Entry> entries = reader.list(EntryKey.appendKind(path, EntryKey.COUNTER));
     Counters.checkRange(Counters.getValue(entries), amount);
-    Entry total = findContinuedTotal(entries);
+    var runs = new CounterRuns(record, rules, stamp);
+    Entry total = runs.findContinuedTotal(entries, restartSequence);
     if (total == null) {
       startRun(path, amount);
     } else {
       removedSize += total.getDataSize();
-      add(total.copyPrefix(total.keyLength()), Counters.getAmount(total).add(amount).toByteArray());
+      add(total.copyPrefix(total.keyLength()), runs.encodeNextTotal(total, amount));
     }
   }
 
   /** Adds an increment that replaces no total. */
   void startRun(byte[] path, BigInteger amount) {
     add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
-  }
-
-  /**
-   * An increment replaces the stamp of the total that it continues. So it leaves this actor's total
-   * with the latest event time to later events, and an actor needs at most two runs.
-   */
-  private @Nullable Entry findContinuedTotal(List<Entry> entries) {
-    Entry continued = null;
-    Entry latest = null;
-    for (Entry entry : entries) {
-      if (entry.isTotal()
-          && entry.getDot().actor() == stamp.dot().actor()
-          && entry.getDot().sequence() > restartSequence
-          && Counters.isContinuable(entry)) {
-        if (!hasLaterEvent(entry)) {
-          return entry;
-        }
-        if (latest == null || entry.stamp().compareTo(latest.stamp()) > 0) {
-          continued = latest;
-          latest = entry;
-        } else {
-          continued = entry;
-        }
-      }
-    }
-    return continued;
   }
 
   /** Returns the entry of an element that an add must keep, to preserve its event time. */
@@ -532,6 +507,18 @@ final class DeltaBuilder {
 
   private boolean hasLaterEvent(Entry entry) {
     return !rules.isBeforeVersion5() && entry.stamp().hasLaterEventThan(stamp);
+  }
+
+  /** Records the event time, if there is one, of the removal of {@code elements} from a set. */
+  void addElementTombstone(byte[] path, List<Entry> elements) {
+    if (!isTimed()) {
+      return;
+    }
+    List<Entry> unrecorded =
+        ElementTombstones.selectUnrecorded(record, path, elements, stamp.getTimeMillis());
+    if (!unrecorded.isEmpty()) {
+      addFloor(ElementTombstones.createTombstone(path, unrecorded, stamp));
+    }
   }
 
   /** Returns whether this write has an event time, and format version 5 or later logged it. */
@@ -565,7 +552,7 @@ final class DeltaBuilder {
         checkMayReplace();
       }
       clear(Counters.createAssignmentPrefix(path));
-      includedFloors = Counters.createFloors(observed);
+      includedFloors = new CounterRuns(record, rules, stamp).createIncludedFloors(path, observed);
     } else {
       BigInteger observedValue = Counters.getValue(observed);
       Counters.checkRange(observedValue, value.subtract(observedValue));
@@ -587,7 +574,9 @@ final class DeltaBuilder {
         clearNamed(entry.copyPrefix(entry.keyLength()), _ -> true);
       }
     }
-    List<Entry> floors = Counters.addIdempotentFloors(Counters.createFloors(observed), observed);
+    List<Entry> floors =
+        Counters.addIdempotentFloors(
+            new CounterRuns(record, rules, stamp).createIncludedFloors(path, observed), observed);
     add(Counters.createBase(path, value, floors, terms, stamp));
   }
 

@@ -44,13 +44,68 @@ final class EventTimes {
                 : listAffectedEntries(record, reader, edit);
         if (Subtraction.omitCancelledTotals(entries).stream()
             .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))) {
-          throw new CurieException(
-              ErrorCode.PRECONDITION_FAILED,
-              "a field of the update has a value with a later event_time");
+          throw createLateError();
         }
       }
     }
     return stamp;
+  }
+
+  /**
+   * Returns the edits of {@code mutation} without the elements that a later message has removed.
+   *
+   * @throws CurieException if nothing remains, or if a whole value has such an element
+   */
+  static Mutation.Edit omitSupersededAdds(CrdtRecord record, Mutation.Timed mutation) {
+    Mutation.Edit update = mutation.edit();
+    if (!record.hasOrphanFloors() || update.rules().isBeforeVersion5()) {
+      return update;
+    }
+    long timeMillis = mutation.eventTimeMillis();
+    List<FieldEdit> edits = new ArrayList<>();
+    for (FieldEdit edit : update.edits()) {
+      byte[] path = EntryKey.encodePath(edit.path());
+      if (edit instanceof FieldEdit.EditElements elements) {
+        List<Value> added = new ArrayList<>(elements.added());
+        added.removeIf(ElementTombstones.matchRemoved(record, path, timeMillis));
+        if (!added.isEmpty() || !elements.removed().isEmpty() || elements.added().isEmpty()) {
+          edits.add(new FieldEdit.EditElements(edit.path(), added, elements.removed()));
+        }
+        continue;
+      }
+      if (edit instanceof FieldEdit.SetValue set) {
+        checkHasNoRemovedElement(record, path, set.value(), timeMillis);
+      } else if (edit instanceof FieldEdit.FormInput input) {
+        checkHasNoRemovedElement(record, path, input.value().value(), timeMillis);
+      }
+      edits.add(edit);
+    }
+    if (edits.isEmpty() && !update.edits().isEmpty()) {
+      throw createLateError();
+    }
+    return new Mutation.Edit(
+        edits, update.keep(), update.require(), update.protection(), update.rules());
+  }
+
+  private static void checkHasNoRemovedElement(
+      CrdtRecord record, byte[] path, Value value, long timeMillis) {
+    if (value instanceof Value.ObjectValue object) {
+      object
+          .members()
+          .forEach(
+              (name, member) ->
+                  checkHasNoRemovedElement(
+                      record, EntryKey.appendName(path, name), member, timeMillis));
+    } else if (ValueAssigner.canHold(EntryKey.ELEMENT, value)
+        && value.asList().stream()
+            .anyMatch(ElementTombstones.matchRemoved(record, path, timeMillis))) {
+      throw createLateError();
+    }
+  }
+
+  private static CurieException createLateError() {
+    return new CurieException(
+        ErrorCode.PRECONDITION_FAILED, "a field of the update has a value with a later event_time");
   }
 
   /**

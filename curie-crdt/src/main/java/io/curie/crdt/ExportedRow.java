@@ -270,7 +270,7 @@ final class ExportedRow {
         throw new ImportRefusal(Outcome.CHANGED_COUNTER, path);
       }
     }
-    if (!baseline.hasRemainingCounter(key)) {
+    if (!baseline.hasRemainingCounter(key) || baseline.displaysLaterNumber(key)) {
       throw new ImportRefusal(Outcome.CHANGED_COUNTER, path);
     }
     if (amount.bitLength() >= Long.SIZE) {
@@ -282,7 +282,7 @@ final class ExportedRow {
   /** Returns whether the read displayed {@code value}, in any spelling of its numbers. */
   private boolean wasRead(byte[] key, TypedValue value) {
     if (fitsReadType(key, EntryKey.COUNTER, value)) {
-      return ValueAssigner.toInteger(value).equals(baseline.getCounterValue(key));
+      return baseline.displaysNumber(key, ValueAssigner.toInteger(value));
     }
     if (fitsReadType(key, EntryKey.ELEMENT, value)) {
       return readValues.containsSet(key, entries.createElements(key, value.value().asList()));

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -73,7 +74,10 @@ record Field(List<Entry> entries, int pathLength) {
           new Field(List.of(Collections.max(selectKind(kind), BY_STAMP)), pathLength);
       case EntryKey.ELEMENT ->
           new Field(Retractions.replaceElements(this).selectKind(kind), pathLength);
-      case EntryKey.COUNTER -> Counters.groupValues(selectKind(kind)).getFirst().getFirst();
+      case EntryKey.COUNTER ->
+          Objects.requireNonNullElseGet(
+              Retractions.findLaterNumber(this),
+              () -> Counters.groupValues(selectKind(kind)).getFirst().getFirst());
       default -> ConcurrentObjects.of(this).getDisplayedValue();
     };
   }
@@ -96,7 +100,8 @@ record Field(List<Entry> entries, int pathLength) {
     // Each kind is listed, even if none of its entries has a time that counts.
     Entries.filter(entries, entry -> !entry.isFloor())
         .forEach(entry -> latestByKind.put(getValueKind(entry), 0L));
-    for (Entry entry : Subtraction.omitCancelledTotals(entries)) {
+    List<Entry> displayable = Slot.subtract(entries, Retractions.listUndividedEntries(this));
+    for (Entry entry : Subtraction.omitCancelledTotals(displayable)) {
       if (!entry.isFloor()) {
         latestByKind.merge(getValueKind(entry), entry.stamp().getTimeMillis(), Math::max);
         ordersTypes |= entry.stamp().ordersTypes();
@@ -202,6 +207,10 @@ record Field(List<Entry> entries, int pathLength) {
     }
     Field listed = Retractions.replaceElements(this);
     addToGroup(groups, EntryKey.ELEMENT, listed.selectKind(EntryKey.ELEMENT));
+    Field laterNumber = Retractions.findLaterNumber(this);
+    if (laterNumber != null) {
+      groups.put(laterNumber, List.of(laterNumber));
+    }
     for (List<Field> group : Counters.groupValues(selectKind(EntryKey.COUNTER))) {
       groups.put(Counters.getValue(group.getFirst().entries), group);
     }

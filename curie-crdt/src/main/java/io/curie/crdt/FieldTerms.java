@@ -4,6 +4,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -152,16 +153,18 @@ final class FieldTerms {
       return collectTerms(
           listDisplayedAncestorRegisters(reader, path, hiddenObjects), path, range, limit);
     }
+    if (first.getKindAt(path.length) < EntryKey.REGISTER
+        && hiddenObjects.mayHideEarlierPart(path)) {
+      var field = new Field(hiddenObjects.listVisibleEntries(path), path.length);
+      return field.entries().isEmpty() || field.getDisplayedKind() == EntryKey.CHILD
+          ? terms
+          : collectTerms(List.of(field.getDisplayedValue()), path, range, limit);
+    }
     int kind = hiddenObjects.findLaterKind(path).orElse(first.getKindAt(path.length));
     if (kind <= EntryKey.CHILD) {
       return terms;
     }
     byte[] prefix = EntryKey.appendKind(path, kind);
-    if (kind == EntryKey.ELEMENT && !hiddenObjects.listRetractedElements(path).isEmpty()) {
-      Field set =
-          new Field(hiddenObjects.listVisibleEntries(path), path.length).getDisplayedValue();
-      return collectTerms(List.of(set), path, range, limit);
-    }
     if (kind == EntryKey.ELEMENT) {
       // Elements are sorted by term, so only those in range are read.
       byte[] endKey = EntryKey.concatenate(prefix, range.toExclusive());
@@ -187,6 +190,15 @@ final class FieldTerms {
     }
     Counters.groupValues(reader.list(EntryKey.appendKind(path, EntryKey.COUNTER)))
         .forEach(group -> values.add(group.getFirst()));
+    BigInteger laterNumber = new HiddenObjects(reader).findLaterNumber(path);
+    if (laterNumber != null) {
+      Entry register =
+          Entry.of(
+              EntryKey.appendKind(path, EntryKey.REGISTER),
+              Value.from(laterNumber).toBytes(),
+              RevertPlan.UNTIMED_STAMP);
+      values.add(new Field(List.of(register), path.length));
+    }
     return collectTerms(values, path, range, limit);
   }
 

@@ -147,14 +147,13 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         List<Entry> floors =
             renameFloors(Counters.listIncludedFloors(entry), otherEntries, prunedFloors);
         renamed.add(
-            Counters.isBase(entry)
-                ? Counters.createBase(
-                        entry.copyPrefix(entry.pathLength()),
-                        Counters.getAmount(entry),
-                        floors,
-                        BaseTerms.of(entry).rename(this),
-                        rename(entry.stamp()))
-                    .withOrdinal(entry.ordinal())
+            Counters.hasTerms(entry)
+                ? Counters.replaceTerms(
+                    entry,
+                    Counters.getAmount(entry),
+                    floors,
+                    BaseTerms.of(entry).rename(this),
+                    rename(entry.stamp()))
                 : Counters.replaceIncludedFloors(entry, floors, rename(entry.stamp())));
       } else if (Counters.isCancellation(entry)) {
         renamed.add(
@@ -164,8 +163,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
                 .withOrdinal(entry.ordinal()));
       } else if (entry.getKind() == EntryKey.COUNTER) {
         renamed.add(
-            Counters.moveToRun(
-                entry, rename(Counters.getRun(entry)), BigInteger.ZERO, rename(entry.stamp())));
+            Counters.renameRun(entry, rename(Counters.getRun(entry)), rename(entry.stamp())));
       } else if (entry.isRemoval()) {
         renamed.add(
             RemovalEntries.createEntry(

@@ -1,7 +1,9 @@
 package io.curie.crdt;
 
 import com.google.common.collect.Sets;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,14 +13,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the maps and whole-object writes of one record that are not displayed. It reads the markers
  * of each ancestor once, however many paths are looked up. Not thread-safe.
  */
 final class HiddenObjects {
+  /**
+   * What the ancestors of a field hide.
+   *
+   * @param retractionTimes those of the {@link Retractions} beside their maps, the outermost first
+   */
+  private record Mask(Set<Dot> dots, List<Long> retractionTimes) {
+    static final Mask NONE = new Mask(Set.of(), List.of());
+
+    List<Entry> removeHidden(List<Entry> entries) {
+      List<Entry> visible = Field.removeHidden(entries, dots);
+      for (long timeMillis : retractionTimes) {
+        visible = Retractions.omitEarlier(visible, timeMillis);
+      }
+      return visible;
+    }
+  }
+
   private final EntryReader reader;
-  private final Map<ByteBuffer, Set<Dot>> dotsByMarkerKey = new HashMap<>();
+  private final Map<ByteBuffer, Mask> masksByMarkerKey = new HashMap<>();
   private final Map<ByteBuffer, List<Dot>> unlistedDotsByPath = new HashMap<>();
   private final Map<ByteBuffer, OptionalInt> laterKindsByPath = new HashMap<>();
 
@@ -35,14 +55,47 @@ final class HiddenObjects {
    * Like {@link #listVisibleEntries}, also inside a map that a conflict lists after another type.
    */
   List<Entry> listEntriesOfFirstMaps(byte[] path) {
-    return Field.removeHidden(reader.list(path), findDots(path));
+    return findMask(path).removeHidden(reader.list(path));
   }
 
-  /** Like {@link Retractions#listElements}. It reads no set that has no register beside it. */
+  /** Returns whether a retraction may hide elements or increments of the field at {@code path}. */
+  boolean mayHideEarlierPart(byte[] path) {
+    return !findMask(path).retractionTimes.isEmpty()
+        || reader.findFirst(EntryKey.appendKind(path, EntryKey.REGISTER)) != null;
+  }
+
+  /** Returns the number that the field displays, if that is only a part of its counter. */
+  @Nullable BigInteger findLaterNumber(byte[] path) {
+    byte[] prefix = EntryKey.appendKind(path, EntryKey.COUNTER);
+    if (reader.findFirst(prefix) == null || !mayHideEarlierPart(path)) {
+      return null;
+    }
+    var field = new Field(listVisibleEntries(path), path.length);
+    if (field.entries().isEmpty() || field.getDisplayedKind() != EntryKey.COUNTER) {
+      return null;
+    }
+    BigInteger number = Counters.getValue(field.getDisplayedValue().entries());
+    return number.equals(Counters.getValue(reader.list(prefix))) ? null : number;
+  }
+
+  /**
+   * Returns whether the field displays a register only because it cannot divide a later counter.
+   */
+  boolean hidesLaterIncrements(byte[] path) {
+    var field = new Field(listEntriesOfFirstMaps(path), path.length);
+    return !Retractions.listUndividedEntries(field).isEmpty()
+        && field.getDisplayedKind() == EntryKey.REGISTER;
+  }
+
+  /** Returns the elements at {@code path} that a retraction of it or of an ancestor supersedes. */
   List<Entry> listRetractedElements(byte[] path) {
-    return reader.findFirst(EntryKey.appendKind(path, EntryKey.REGISTER)) == null
-        ? List.of()
-        : Retractions.listElements(new Field(listEntriesOfFirstMaps(path), path.length));
+    if (!mayHideEarlierPart(path)) {
+      return List.of();
+    }
+    var field = new Field(listEntriesOfFirstMaps(path), path.length);
+    return Slot.subtract(
+        reader.list(EntryKey.appendKind(path, EntryKey.ELEMENT)),
+        Slot.subtract(field.entries(), Retractions.listElements(field)));
   }
 
   /** Returns whether an ancestor of {@code path} displays a later value instead of its map. */
@@ -72,7 +125,7 @@ final class HiddenObjects {
     if (other == null || !other.startsWith(path)) {
       return OptionalInt.empty();
     }
-    var field = new Field(Field.removeHidden(reader.list(path), findDots(path)), path.length);
+    var field = new Field(listEntriesOfFirstMaps(path), path.length);
     if (field.entries().isEmpty()) {
       return OptionalInt.empty();
     }
@@ -84,17 +137,21 @@ final class HiddenObjects {
 
   /** Returns the writes to ancestors of {@code path} that are not displayed. */
   Set<Dot> findDots(byte[] path) {
-    Set<Dot> dots = Set.of();
+    return findMask(path).dots;
+  }
+
+  private Mask findMask(byte[] path) {
+    Mask mask = Mask.NONE;
     for (int length = EntryKey.skipName(path, 0);
         length < path.length;
         length = EntryKey.skipName(path, length)) {
       byte[] markerKey = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.MARKER);
-      Set<Dot> outerDots = dots;
-      dots =
-          dotsByMarkerKey.computeIfAbsent(
-              ByteBuffer.wrap(markerKey), _ -> addDots(outerDots, markerKey));
+      Mask outer = mask;
+      mask =
+          masksByMarkerKey.computeIfAbsent(
+              ByteBuffer.wrap(markerKey), _ -> extendMask(outer, markerKey));
     }
-    return dots;
+    return mask;
   }
 
   /**
@@ -128,15 +185,19 @@ final class HiddenObjects {
             .toList();
   }
 
-  private Set<Dot> addDots(Set<Dot> outerDots, byte[] markerKey) {
-    List<Entry> markers = Field.removeHidden(reader.list(markerKey), outerDots);
+  private Mask extendMask(Mask outer, byte[] markerKey) {
+    List<Entry> markers = Field.removeHidden(reader.list(markerKey), outer.dots);
+    List<Long> retractionTimes = new ArrayList<>(outer.retractionTimes);
     byte[] path = Arrays.copyOf(markerKey, markerKey.length - 1);
     List<Entry> registers = reader.list(EntryKey.appendKind(path, EntryKey.REGISTER));
     Set<Dot> dots = new HashSet<>();
     if (Retractions.findTimeMillis(registers, path.length) != 0) {
-      var maps =
-          ConcurrentObjects.of(
-              new Field(Field.removeHidden(reader.list(path), outerDots), path.length));
+      var field = new Field(outer.removeHidden(reader.list(path)), path.length);
+      long timeMillis = Retractions.findTimeMillis(field, EntryKey.CHILD);
+      if (timeMillis != 0) {
+        retractionTimes.add(timeMillis);
+      }
+      var maps = ConcurrentObjects.of(field);
       maps.objects().stream()
           .skip(maps.isRetracted() ? 0 : 1)
           .forEach(object -> dots.add(object.getStamp().dot()));
@@ -144,8 +205,8 @@ final class HiddenObjects {
       markers.forEach(marker -> dots.add(marker.getDot()));
       dots.remove(Collections.max(markers, Comparator.comparing(Entry::stamp)).getDot());
     } else {
-      return outerDots;
+      return outer;
     }
-    return Sets.union(dots, outerDots);
+    return new Mask(Sets.union(dots, outer.dots), retractionTimes);
   }
 }

@@ -295,7 +295,19 @@ final class JobHistory {
     Slot slot = change.slot;
     boolean isRevert = change.step.write.operation() == Operation.REVERT;
     return slot.isIncrement()
+        || isKeep(slot)
         || (isRevert && (slot.getKind() == EntryKey.COUNTER || slot.pathLength() == 0));
+  }
+
+  /** A keep neither deletes nor creates its record, so it blocks no write of the job. */
+  private static boolean isKeep(Slot slot) {
+    List<Entry> added = slot.pathLength() == 0 ? slot.listAdded() : List.of();
+    return !added.isEmpty()
+        && added.stream()
+            .map(Existence::of)
+            .allMatch(kind -> kind == Existence.PRESENCE || kind == Existence.CONFIRMATION)
+        && slot.listRemoved().stream()
+            .noneMatch(entry -> Existence.of(entry) == Existence.CREATION);
   }
 
   /** The job's value stays if it is the only one that a discard has kept of the field at path. */

@@ -95,7 +95,7 @@ final class MutationEvaluator {
       case Mutation.Timed timed ->
           evaluate(
               record,
-              timed.edit(),
+              context == null ? EventTimes.omitSupersededAdds(record, timed) : timed.edit(),
               context,
               EventTimes.createStamp(record, timed, context != null, stamp),
               restartSequence,
@@ -170,6 +170,7 @@ final class MutationEvaluator {
       delta.orderTypesByTime();
     }
 
+    mutation.edits().forEach(this::addElementTombstone);
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     UnreadRevert revert = UnreadRevert.find(record, context);
     for (FieldEdit edit : mutation.edits()) {
@@ -230,6 +231,17 @@ final class MutationEvaluator {
       updateExistenceEntry(mutation.keep(), sequences);
     }
     return delta.build();
+  }
+
+  /** A {@code remove} leaves its event time even if its element has not arrived yet. */
+  private void addElementTombstone(FieldEdit edit) {
+    if (edit instanceof FieldEdit.EditElements elements
+        && delta.isTimed()
+        && (record.isPresent() || !followsRead)) {
+      byte[] path = EntryKey.encodePath(edit.path());
+      checkElements(path, elements);
+      delta.addElementTombstone(path, delta.createElements(path, elements.removed()));
+    }
   }
 
   private void displayType(FieldEdit.DisplayType edit) {
@@ -354,7 +366,9 @@ final class MutationEvaluator {
     }
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);
     Field value = entries.isEmpty() ? null : new Field(entries, path.length).getDisplayedValue();
-    if (value == null || value.getKind() != EntryKey.REGISTER) {
+    if (value == null
+        || value.getKind() != EntryKey.REGISTER
+        || hiddenObjects.hidesLaterIncrements(path)) {
       return false;
     }
     Entry register = value.entries().getFirst();
@@ -487,7 +501,9 @@ final class MutationEvaluator {
           first == null
               ? EntryKey.CHILD
               : hiddenObjects.findLaterKind(path).orElse(first.getKindAt(path.length));
-      if (kind > EntryKey.CHILD) {
+      if (kind > EntryKey.CHILD
+          && !(reader.findFirst(EntryKey.appendKind(path, EntryKey.CHILD)) != null
+              && hiddenObjects.hidesLaterIncrements(path))) {
         throw createTypeError("a dotted name", EntryKey.MARKER, kind);
       }
       path = EntryKey.appendName(path, name);
@@ -526,6 +542,14 @@ final class MutationEvaluator {
   private void resolveKind(byte[] path, int kind, String operation) {
     Entry first = reader.findFirst(path);
     if (first == null) {
+      return;
+    }
+    if (kind == EntryKey.COUNTER
+        && first.getKindAt(path.length) == kind
+        && hiddenObjects.mayHideEarlierPart(path)
+        && (hiddenObjects.hidesLaterIncrements(path)
+            || hiddenObjects.findLaterNumber(path) != null)) {
+      // The retraction stays, or the earlier increments would be displayed again.
       return;
     }
     int laterKind = hiddenObjects.findLaterKind(path).orElse(kind);

@@ -5,7 +5,10 @@ import static io.curie.crdt.ContentDigest.hashBytes;
 import io.curie.crdt.CanonicalNumbers.Conversion;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>There is one fingerprint for each register with its value, another if it has a number that is
  * not {@linkplain CanonicalNumbers canonical}, another if a double would round it, another if it is
- * an array with an empty string, and one for each set element, the type of each field, the content
- * summary of each map and set, and each field in conflict. Before format version 3, only resolved
- * registers had a fingerprint of their type.
+ * an array with an empty string, and one for each set element, its double if that differs, the type
+ * of each field, the content summary of each map and set, and each field in conflict. Before format
+ * version 3, only resolved registers had a fingerprint of their type.
  *
  * <pre>
  * observed values = boolean(has all elements) bytes(long*)
@@ -38,6 +41,9 @@ final class ObservedValues {
 
   /** Marks an array whose empty strings were replaced by null. */
   private static final int BLANKS = REGISTER_PATH + 1;
+
+  /** Marks a counter that displayed only its increments after a retraction. */
+  private static final int LATER_NUMBER = BLANKS + 1;
 
   private final boolean hasAllElements;
 
@@ -70,13 +76,17 @@ final class ObservedValues {
     if (!record.getSuppressedEntries().isEmpty()) {
       collector.addResolvedFields(record.getSuppressedEntries(), reader, fields);
     }
+    collector.addLaterNumbers(record, fields);
     return collector.isFull() ? null : collector.finish();
   }
 
-  /** Returns all that the sorted {@code entries}, which have no orphan floor, display. */
-  static ObservedValues ofEntries(List<Entry> entries, Mutation.Rules rules) {
+  /**
+   * Returns all that the sorted {@code entries} of {@code record}, without orphan floors, display.
+   */
+  static ObservedValues ofEntries(CrdtRecord record, List<Entry> entries, Mutation.Rules rules) {
     var collector = new Collector(Integer.MAX_VALUE, true, rules);
     collector.addMembers(new Field(entries, 0));
+    collector.addLaterNumbers(record, null);
     return collector.finish();
   }
 
@@ -136,6 +146,16 @@ final class ObservedValues {
     return contains(hashElement(element));
   }
 
+  /** Returns whether the set at {@code path} had another element whose double is {@code number}. */
+  boolean containsRoundedElement(byte[] path, BigDecimal number) {
+    return contains(hashRoundedElement(hashType(path, EntryKey.ELEMENT), number));
+  }
+
+  private static long hashRoundedElement(long typeHash, BigDecimal number) {
+    byte[] term = TermCodec.encodeNumber(number);
+    return hashContent(typeHash, hashBytes(term, 0, term.length));
+  }
+
   /** Returns true only if the read returned the value of {@code entry}, which its record had. */
   boolean containsEntry(Entry entry) {
     byte[] path = entry.copyPrefix(entry.pathLength());
@@ -144,6 +164,23 @@ final class ObservedValues {
         || (entry.getKind() == EntryKey.REGISTER
             ? containsRegister(entry)
             : containsType(path, entry.getKind()));
+  }
+
+  /**
+   * Returns whether the read displayed only a part of the counter; see {@link RetractedCounter}.
+   */
+  boolean containsLaterNumber(byte[] path) {
+    return containsType(path, LATER_NUMBER);
+  }
+
+  /** As above, and whether that part was {@code number}. */
+  boolean containsLaterNumber(byte[] path, BigInteger number) {
+    return contains(hashLaterNumber(path, number));
+  }
+
+  private static long hashLaterNumber(byte[] path, BigInteger number) {
+    byte[] bytes = number.toByteArray();
+    return hashContent(hashType(path, LATER_NUMBER), hashBytes(bytes, 0, bytes.length));
   }
 
   boolean containsConflict(byte[] path) {
@@ -251,6 +288,7 @@ final class ObservedValues {
     private final ByteWriter output = new ByteWriter(EXPECTED_BYTES);
 
     private final List<long[]> sets = new ArrayList<>(1);
+    private final List<Long> roundedElements = new ArrayList<>(0);
 
     /**
      * The fingerprints that count toward {@link #maxCount}, unlike the details of registers and
@@ -299,7 +337,13 @@ final class ObservedValues {
                 ? fragment.getContentHashes()[index]
                 : hashBytes(fragment.getBytes(), fragment.getKeyOffset(index), keyLength);
       }
-      addSet(addType(hashPath(fragment, start), EntryKey.ELEMENT), removeRepeats(hashes));
+      long typeHash = addType(hashPath(fragment, start), EntryKey.ELEMENT);
+      addSet(typeHash, removeRepeats(hashes));
+      for (int index = start; index < end; index++) {
+        if (mayBeRounded(fragment.getEndOffset(index) - fragment.getValueOffset(index))) {
+          addRoundedElement(typeHash, fragment.get(index));
+        }
+      }
     }
 
     @Override
@@ -329,6 +373,22 @@ final class ObservedValues {
       return typeHash;
     }
 
+    /** Only an element that is a number has a value. */
+    private boolean mayBeRounded(int valueLength) {
+      return valueLength > CanonicalNumbers.MAX_EXACT_DOUBLE_DIGITS && !rules.isBeforeVersion5();
+    }
+
+    private void addRoundedElement(long typeHash, Entry element) {
+      if (elementCount > maxCount) {
+        return;
+      }
+      BigDecimal number = ((Value.NumberValue) Value.decode(element.readValue())).toBigDecimal();
+      BigDecimal rounded = CanonicalNumbers.roundToDouble(number);
+      if (rounded.compareTo(number) != 0) {
+        roundedElements.add(hashRoundedElement(typeHash, rounded));
+      }
+    }
+
     private void addSet(long typeHash, long[] elements) {
       addCounted(hashContent(typeHash, sumHashes(elements)));
       sets.add(elements);
@@ -352,6 +412,25 @@ final class ObservedValues {
         } else if (reader.findFirst(path) == null
             && (projection == null || projection.findSelectingPath(path) != null)) {
           addCounted(hashType(path, EntryKey.RESOLUTION));
+        }
+      }
+    }
+
+    void addLaterNumbers(CrdtRecord record, @Nullable Projection projection) {
+      if (!record.hasConflicts()) {
+        return;
+      }
+      var hiddenObjects = new HiddenObjects(record.openReader());
+      byte[] path = EntryKey.ROOT_PATH;
+      for (Entry entry : record.openReader().listCounterEntries()) {
+        if (entry.pathLength() == path.length && entry.startsWith(path)) {
+          continue;
+        }
+        path = entry.copyPrefix(entry.pathLength());
+        BigInteger number = hiddenObjects.findLaterNumber(path);
+        if (number != null && (projection == null || projection.findSelectingPath(path) != null)) {
+          addCounted(hashType(path, LATER_NUMBER));
+          output.writeLong(hashLaterNumber(path, number));
         }
       }
     }
@@ -386,6 +465,8 @@ final class ObservedValues {
         addCounted(hashContent(typeHash, memberCount));
       } else if (value.getKind() == EntryKey.ELEMENT) {
         addSet(typeHash, hashElements(value.entries()));
+        Entries.filter(value.entries(), element -> mayBeRounded(element.valueLength()))
+            .forEach(element -> addRoundedElement(typeHash, element));
       }
     }
 
@@ -437,6 +518,9 @@ final class ObservedValues {
         for (long element : sets.get(index)) {
           output.writeLong(element);
         }
+      }
+      if (hasAllElements) {
+        roundedElements.forEach(output::writeLong);
       }
       return new ObservedValues(hasAllElements, output.array(), output.size());
     }

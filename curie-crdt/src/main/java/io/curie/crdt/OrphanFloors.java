@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -10,12 +11,10 @@ final class OrphanFloors {
 
   /** Returns whether the stored {@code entries} of a present record have a floor to prune. */
   static boolean hasCandidate(CrdtRecord record, List<Entry> entries, boolean needsTombstones) {
+    Predicate<Entry> isNeeded = matchNeeded(record, entries);
     // A tombstone of format version 3 always counts, because the stored lists have its record.
     Predicate<Entry> isCandidate =
-        floor ->
-            floor.getKind() == EntryKey.TOMBSTONE
-                ? !needsTombstones
-                : !isNeeded(floor, record, entries);
+        floor -> floor.getKind() == EntryKey.TOMBSTONE ? !needsTombstones : !isNeeded.test(floor);
     return Entries.pruneOrphanFloors(entries, isCandidate).size() < entries.size();
   }
 
@@ -25,15 +24,16 @@ final class OrphanFloors {
       boolean needsTombstones,
       BiPredicate<Integer, Dot> isSeenByOwner,
       Predicate<Dot> isRunPrunable) {
+    Predicate<Entry> isNeeded = matchNeeded(record, entries);
     return Entries.pruneOrphanFloors(
         entries,
         floor -> {
           if ((floor.isTombstone() && !floor.isRemoval())
               ? needsTombstones
-              : isNeeded(floor, record, entries)) {
+              : isNeeded.test(floor)) {
             return false;
           }
-          if (floor.isTombstone() || Counters.isCancellation(floor)) {
+          if (floor.isTombstone() || Counters.isFloorWithDetails(floor)) {
             return isSeenByOwner.test(CrdtRecord.ALL_OWNERS, floor.getDot());
           }
           return isRunPrunable.test(Counters.getRun(floor))
@@ -41,10 +41,13 @@ final class OrphanFloors {
         });
   }
 
-  private static boolean isNeeded(Entry floor, CrdtRecord record, List<Entry> entries) {
-    if (floor.isRemoval()) {
-      return RemovalEntries.isEffective(floor, record);
-    }
-    return ConditionalFloors.isEffective(floor, entries) || Cancellation.isNeeded(floor, entries);
+  private static Predicate<Entry> matchNeeded(CrdtRecord record, List<Entry> entries) {
+    Set<Entry> elementTombstones = ElementTombstones.selectRetained(entries);
+    return floor ->
+        floor.isRemoval()
+            ? RemovalEntries.isEffective(floor, record)
+            : elementTombstones.contains(floor)
+                || ConditionalFloors.isEffective(floor, entries)
+                || Cancellation.isNeeded(floor, entries);
   }
 }

@@ -21,7 +21,7 @@ public record PrunedFloor(long runId, long lastSequence, BigInteger amount) {
     for (Entry entry : record.openReader().listAll()) {
       if (entry.isFloor()
           && !entry.isTombstone()
-          && !Counters.isCancellation(entry)
+          && !Counters.isFloorWithDetails(entry)
           && Counters.getRunOwner(entry) == owner
           && (previous == null || !Counters.isSameRun(previous, entry))) {
         floors.add(fromEntry(entry));

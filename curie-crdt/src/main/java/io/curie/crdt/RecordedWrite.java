@@ -63,6 +63,10 @@ public record RecordedWrite(
     if (deltas.isEmpty()) {
       return deltas;
     }
+    String job = mutation.author().job();
+    if (job != null) {
+      deltas = deltas.stream().map(delta -> JobBases.keepForeignBases(delta, before, job)).toList();
+    }
     Dot last = deltas.getLast().getDot();
     var dot = new Dot(last.actor(), last.sequence() + 1);
     VersionVector sequences = appliedSequences.including(dot);

@@ -52,6 +52,16 @@ final class ResolutionBuilder {
     if (!retracted.isEmpty() && discarded.remove(Retractions.toRegister(retracted))) {
       retracted.forEach(this::discardIfObserved);
     }
+    long retractionMillis = Retractions.findTimeMillis(field, EntryKey.CHILD);
+    if (retractionMillis != 0) {
+      Retractions.createMemberRegisters(field, retractionMillis)
+          .forEach(
+              (register, entries) -> {
+                if (discarded.remove(register)) {
+                  entries.forEach(this::discardIfObserved);
+                }
+              });
+    }
     discardSharedEntries(kept);
     discardEqualMembers(unlistedDots);
     discardSuppressedMembers();

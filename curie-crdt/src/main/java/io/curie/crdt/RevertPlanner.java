@@ -183,6 +183,7 @@ public final class RevertPlanner {
     restoredValues.forEach(this::restoreValues);
     shareElementStamps();
     planDiscardedBlanks();
+    planElementTombstones();
     planExistence();
     if (removals.isEmpty() && additions.isEmpty() && !createsRecord) {
       return null;
@@ -190,7 +191,7 @@ public final class RevertPlanner {
     if (!createsRecord && !removals.isEmpty() && removesAllEntries()) {
       long guard = RevertPlan.computeGuard(record, List.of());
       List<CounterEdit> cancellations =
-          additions.stream().filter(Counters::isCancellation).map(CounterEdit::of).toList();
+          additions.stream().filter(Counters::isFloorWithDetails).map(CounterEdit::of).toList();
       return new RevertPlan(List.of(), guard, true, false, List.of(), List.of(), cancellations);
     }
     List<byte[]> keys = listGuardedKeys();
@@ -432,6 +433,19 @@ public final class RevertPlanner {
                     RevertPlan.LAST_STAMP));
           }
         });
+  }
+
+  /** The time of the job's removal of an element must no longer keep older messages out. */
+  private void planElementTombstones() {
+    List<Entry> tombstones = ElementTombstones.listEntries(record, new byte[] {EntryKey.CHILD});
+    // A message has one delta, whose dot directly precedes that of its history entry.
+    Set<Dot> dots =
+        history.listSteps(Role.JOB).stream()
+            .filter(step -> step.write.getWrittenDot().sequence() > 1)
+            .map(step -> new Dot(step.presentActor, step.write.getWrittenDot().sequence() - 1))
+            .collect(Collectors.toSet());
+    Entries.filter(tombstones, tombstone -> dots.contains(tombstone.getDot()))
+        .forEach(tombstone -> additions.add(ElementTombstones.createReplacement(tombstone)));
   }
 
   private void planExistence() {

@@ -23,12 +23,26 @@ record RoundedInputs(Baseline baseline, Mutation.Rules rules) {
         || array.asList().stream().noneMatch(Value.NumberValue.class::isInstance)) {
       return array;
     }
-    return restoreRounded(
-        array,
-        baseline.listEntries(EntryKey.appendKind(path, EntryKey.ELEMENT)).stream()
-            .filter(element -> element.valueLength() > 0)
-            .map(element -> Value.decode(element.readValue()))
-            .toList());
+    Value restored =
+        restoreRounded(
+            array,
+            baseline.listEntries(EntryKey.appendKind(path, EntryKey.ELEMENT)).stream()
+                .filter(element -> element.valueLength() > 0)
+                .map(element -> Value.decode(element.readValue()))
+                .toList());
+    return new Value.ArrayValue(
+        restored.asList().stream().filter(input -> !isRoundedRemoval(path, input)).toList());
+  }
+
+  /** Returns whether {@code input} stands for an element that was removed since the read. */
+  private boolean isRoundedRemoval(byte[] path, Value input) {
+    if (!(input instanceof Value.NumberValue number)
+        || !baseline.getValues().containsRoundedElement(path, number.toBigDecimal())) {
+      return false;
+    }
+    byte[] key =
+        EntryKey.concatenate(EntryKey.appendKind(path, EntryKey.ELEMENT), TermCodec.encode(input));
+    return baseline.listEntries(key).isEmpty();
   }
 
   boolean isUnchangedCounter(byte[] path, BigInteger input) {

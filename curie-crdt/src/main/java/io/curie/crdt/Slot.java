@@ -117,7 +117,8 @@ record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
 
   /** A {@link Cancellation} changes the number of a base without giving it another id. */
   static boolean isUnchanged(Entry former, Entry present) {
-    return former.hasSameId(present) && (!Counters.isBase(former) || former.hasSameValue(present));
+    return former.hasSameId(present)
+        && (!Counters.hasTerms(former) || former.hasSameValue(present));
   }
 
   List<Entry> listAdded() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * run     = dot SUBTRACTION long(id) dot(cancelled run)
- * details = varint(first sequence) list(varint(sequence) bytes(amount))
+ * details = varint(first sequence) list(varint(sequence) varint(distance) bytes(amount))
  * amount  = sum of those amounts
  * </pre>
  *
@@ -28,8 +28,13 @@ import org.jspecify.annotations.Nullable;
  * @param parts not empty, in the order of their sequences
  */
 record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
-  /** Cancels increments up to {@code sequence}, by adding {@code amount}. */
-  record Part(long sequence, BigInteger amount) {}
+  /**
+   * Cancels increments up to {@code sequence}, by adding {@code amount}.
+   *
+   * @param distance sums how far each one's sequence is from that of its predecessor in the run, if
+   *     that is known. The distances of all increments of a range add up to its length.
+   */
+  record Part(long sequence, long distance, BigInteger amount) {}
 
   private static final Comparator<Entry> BY_VERSION =
       Comparator.<Entry>comparingLong(entry -> of(entry).getLastSequence())
@@ -54,7 +59,8 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
         reader.readLong(),
         DotCodec.decode(reader),
         details.readVarLong(),
-        details.readList(part -> new Part(part.readVarLong(), Counters.decodeAmount(part))));
+        details.readList(
+            part -> new Part(part.readVarLong(), part.readVarLong(), Counters.decodeAmount(part))));
   }
 
   Entry toEntry(byte[] path, Stamp stamp) {
@@ -63,7 +69,11 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
     var details = new ByteWriter().writeVarLong(firstSequence);
     details.writeList(
         parts,
-        (part, output) -> output.writeVarLong(part.sequence).writeBytes(part.amount.toByteArray()));
+        (part, output) ->
+            output
+                .writeVarLong(part.sequence)
+                .writeVarLong(part.distance)
+                .writeBytes(part.amount.toByteArray()));
     BigInteger sum = parts.stream().map(Part::amount).reduce(BigInteger.ZERO, BigInteger::add);
     return Entry.of(
         key.writeByte(EntryKey.TOTAL).toByteArray(),

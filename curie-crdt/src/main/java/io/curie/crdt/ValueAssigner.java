@@ -14,16 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
  * Assigns JSON values to fields without changing their types. JSON shows a set as an array and a
  * counter as a number, so the {@link Baseline} tells the type, and what a form has changed.
  */
 final class ValueAssigner {
-  /** The 17 significant digits of a double, with a sign and a point. */
-  private static final int MAX_DOUBLE_LENGTH = 19;
-
   /** Which of the values that the read displayed a whole value writes again. */
   private enum Rewrite {
     /** The registers that no write has replaced or removed since. */
@@ -384,6 +380,11 @@ final class ValueAssigner {
     delta.clearResolutions(path);
     delta.clear(prefix);
     elements.forEach(delta::add);
+    if (delta.isTimed()) {
+      delta.addElementTombstone(
+          path,
+          Entries.listDistinctKeys(Entries.subtractKeys(baseline.listEntries(prefix), elements)));
+    }
   }
 
   private void assignElements(byte[] path, Value array) {
@@ -398,9 +399,9 @@ final class ValueAssigner {
     List<Entry> remaining =
         Slot.subtract(
             baseline.listEntries(prefix), new HiddenObjects(reader).listRetractedElements(path));
-    for (Entry removed : Entries.listDistinctKeys(Entries.subtractKeys(remaining, elements))) {
-      delta.replace(removed.copyPrefix(removed.keyLength()));
-    }
+    List<Entry> omitted = Entries.listDistinctKeys(Entries.subtractKeys(remaining, elements));
+    omitted.forEach(removed -> delta.replace(removed.copyPrefix(removed.keyLength())));
+    delta.addElementTombstone(path, omitted);
     if (!isLegacy) {
       // An element that was discarded since the read can return.
       for (Entry removed :
@@ -428,6 +429,14 @@ final class ValueAssigner {
       delta.assignCounter(path, List.of(), value);
       return;
     }
+    if (baseline.displaysLaterNumber(path)) {
+      // The context has only the number's fingerprint, which gives no difference.
+      if (!baseline.displaysNumber(path, value)) {
+        delta.checkMayReplace();
+        delta.assignCounter(path, baseline.listCounterEntries(path), value);
+      }
+      return;
+    }
     BigInteger observedValue = baseline.getCounterValue(path);
     if (!wasAbsent) {
       if (value.equals(observedValue)) {
@@ -446,7 +455,7 @@ final class ValueAssigner {
 
   /** Returns whether the read listed a form's {@code value} after the displayed one. */
   private boolean isConflictChoice(byte[] path, BigInteger value) {
-    if (!hadConflict(path) || value.equals(baseline.getCounterValue(path))) {
+    if (!hadConflict(path) || baseline.displaysNumber(path, value)) {
       return false;
     }
     if (!baseline.hasAllTypes()) {
@@ -479,7 +488,10 @@ final class ValueAssigner {
           && values.containsSet(path, createElements(path, value));
     }
     if (values.containsType(path, EntryKey.COUNTER)) {
-      return value.equals(Value.from(baseline.getCounterValue(path)));
+      return baseline.displaysLaterNumber(path)
+          ? canHold(EntryKey.COUNTER, value)
+              && baseline.displaysNumber(path, toInteger(TypedValue.plain(value)))
+          : value.equals(Value.from(baseline.getCounterValue(path)));
     }
     return isUnchangedRegister(path, value);
   }
@@ -544,14 +556,8 @@ final class ValueAssigner {
 
   /** Finds a read of 38.50 for the input 38.5, in a context without {@link CanonicalNumbers}. */
   private boolean isShortenedNumber(byte[] path, Value value) {
-    if (!(value instanceof Value.NumberValue(String text))
-        || text.chars().anyMatch(Character::isLetter)) {
-      return false;
-    }
-    String padded = text.contains(".") ? text : text + ".";
-    return IntStream.rangeClosed(1, MAX_DOUBLE_LENGTH - text.length())
-        .anyMatch(
-            count -> isUnchangedRegister(path, new Value.NumberValue(padded + "0".repeat(count))));
+    return CanonicalNumbers.listPaddedNumbers(value).stream()
+        .anyMatch(padded -> isUnchangedRegister(path, padded));
   }
 
   /**

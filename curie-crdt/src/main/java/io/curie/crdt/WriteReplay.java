@@ -26,6 +26,8 @@ public final class WriteReplay {
   /** By path, the number of steps up to its last edit. */
   private final NavigableMap<FieldPath, Integer> stepCounts = new TreeMap<>();
 
+  private final List<Field> laterNumbers = new ArrayList<>();
+
   private WriteReplay(VersionVector frontier) {
     this.frontier = frontier;
   }
@@ -36,8 +38,9 @@ public final class WriteReplay {
     Map<Stamp, List<Entry>> writes = new TreeMap<>();
     Map<TypedPath, List<Entry>> setsAndCounters = new LinkedHashMap<>();
     Set<Entry> listed = new TreeSet<>(Entries.removeOrphanFloors(record.openReader().listAll()));
+    var replay = new WriteReplay(record.getFrontier());
     if (record.hasConflicts()) {
-      convertRetractions(
+      replay.convertRetractions(
           new Field(record.openReader().list(new byte[] {EntryKey.CHILD}), 0), listed);
     }
     for (Entry entry : listed) {
@@ -57,7 +60,6 @@ public final class WriteReplay {
         }
       }
     }
-    var replay = new WriteReplay(record.getFrontier());
     writes.values().forEach(replay::addEntries);
     for (List<Entry> entries : setsAndCounters.values()) {
       new Field(entries, entries.getFirst().pathLength())
@@ -65,6 +67,7 @@ public final class WriteReplay {
           .reversed()
           .forEach(value -> replay.addEntries(value.entries()));
     }
+    replay.laterNumbers.forEach(value -> replay.addEntries(value.entries()));
     Map<FieldPath, FieldEdit> displays = new TreeMap<>();
     if (record.hasConflicts()) {
       replay.addDisplayedTypes(
@@ -83,16 +86,22 @@ public final class WriteReplay {
   /**
    * Changes {@code entries} to have the {@link Retractions} below {@code map} as a read lists them.
    */
-  private static void convertRetractions(Field map, Set<Entry> entries) {
+  private void convertRetractions(Field map, Set<Entry> entries) {
     for (Field field : map.listChildren()) {
       List<Entry> elements = Retractions.listElements(field);
       if (!elements.isEmpty()) {
         elements.forEach(entries::remove);
         entries.add(Retractions.toRegister(elements));
       }
+      Field laterNumber = Retractions.findLaterNumber(field);
+      if (laterNumber != null) {
+        laterNumbers.add(laterNumber);
+      }
       if (field.isMap()) {
         var maps = ConcurrentObjects.of(field);
-        maps.objects().forEach(object -> entries.add(object.entries().getFirst()));
+        field.selectKind(EntryKey.CHILD).forEach(entries::remove);
+        entries.addAll(maps.shared().entries());
+        maps.objects().forEach(object -> entries.addAll(object.entries()));
         convertRetractions(maps.getDisplayedValue(), entries);
       }
     }
@@ -126,7 +135,13 @@ public final class WriteReplay {
     return RecordBody.fromBytes(record.render(null, List.of()));
   }
 
-  private void addEntries(List<Entry> entries) {
+  private void addEntries(List<Entry> listed) {
+    // The frontier does not cover a derived dot.
+    var firstStamp = new Stamp(new Dot(frontier.getActor(0), 1), 0);
+    List<Entry> entries =
+        listed.stream()
+            .map(entry -> Retractions.isDerived(entry) ? entry.withStamp(firstStamp) : entry)
+            .toList();
     CrdtRecord part =
         CrdtRecord.EMPTY.join(
             VersionVector.EMPTY,

@@ -345,4 +345,27 @@ final class CounterAssignmentTest {
     assertThat(siteB.readFields()).isEqualTo(Value.from(Map.of("count", expected)));
     assertThat(siteB.record.hasConflicts()).isFalse();
   }
+
+  @Test
+  void assignmentOfAFormsNumberIncludesTheDiscardedIncrementsThatReturn() {
+    var first = new Replica(0);
+    var second = new Replica(1);
+    var other = new Replica(2);
+    FieldPath path = FieldPath.of("count");
+    first.update(Update.builder().increment("count", 1));
+    other.update(Update.builder().set("count", "text"));
+    first.join(other);
+    second.join(first);
+    second.save(Update.builder().form(Map.of("count", 3)), second.getContext());
+    first.save(Update.builder().discard(path, List.of("counter")), first.getContext());
+    first.join(second);
+    ReadContext read = first.getContext();
+    String textId = second.read().conflicts().get(path).getLast().id();
+    second.save(Update.builder().discard(path, List.of(textId)), second.getContext());
+    second.join(first);
+
+    second.save(Update.builder().set("count", 3), read);
+
+    assertThat(second.read().fields().get(path)).isEqualTo(Value.of(3));
+  }
 }

@@ -32,7 +32,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
 final class EventTimeTest {
@@ -412,7 +411,6 @@ final class EventTimeTest {
   }
 
   @Test
-  @ExpectedToFail("A removed element leaves no event time")
   void redeliveredMessageDoesNotRestoreTheLastRemovedElement() {
     var site = new Replica(0);
     send(site, 1, builder().add("lab", "fever"));
@@ -421,6 +419,79 @@ final class EventTimeTest {
     send(site, 1, builder().add("lab", "fever"));
 
     assertThat(site.read().fields().get(LAB)).isNotEqualTo(Value.from(List.of("fever")));
+  }
+
+  @Test
+  void lateMessageAddsOnlyTheElementsThatNoLaterOneHasRemoved() {
+    send(siteA, 5, builder().remove("lab", "fever"));
+    send(siteA, 6, builder().add("lab", "cough", "nausea"));
+    send(siteA, 7, builder().set("lab", List.of("cough")));
+    siteB.join(siteA);
+    siteB.record = siteB.record.pruneFloors((_, _) -> true);
+
+    assertThat(send(siteB, 6, builder().add("lab", "nausea")))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(send(siteB, 1, builder().add("lab", "fever", "rash"))).isNull();
+    assertThat(siteB.read().fields().get(LAB)).isEqualTo(Value.from(List.of("cough", "rash")));
+    assertThat(send(siteB, 5, builder().add("lab", "fever"))).isNull();
+    assertThat(siteB.read().fields().get(LAB).asList()).contains(Value.of("fever"));
+  }
+
+  @Test
+  void addsAndRemovesOfOneSiteGiveTheSetOfTheirTimeOrder() {
+    Seeds.runEach(
+        500,
+        seed -> {
+          var random = new Random(seed * 0x9E3779B97F4A7C15L);
+          List<Message> deliveries = new ArrayList<>();
+          var expected = new Replica(1);
+          for (int day = 1; day <= 8; day++) {
+            String element = "v" + random.nextInt(3);
+            boolean isAdd = random.nextBoolean();
+            Supplier<Update.Builder> update =
+                () -> isAdd ? builder().add("lab", element) : builder().remove("lab", element);
+            send(expected, day, update.get());
+            deliveries.addAll(Collections.nCopies(2, new Message(day, update, null)));
+          }
+          Collections.shuffle(deliveries, random);
+          var site = new Replica(0);
+
+          deliveries.forEach(message -> send(site, message.day, message.update.get()));
+
+          assertThat(site.readFields()).isEqualTo(expected.readFields());
+        });
+  }
+
+  @Test
+  void timesOfRemovedElementsAreBoundedAndEndWithTheirRecord() {
+    int count = ElementTombstones.MAX_ELEMENT_COUNT;
+    IntStream.rangeClosed(1, count + 10)
+        .forEach(day -> send(siteA, day, builder().remove("lab", "v" + day)));
+    siteA.record = siteA.record.pruneFloors((_, _) -> true);
+
+    assertThat(siteA.record.hasPruningCandidates()).isFalse();
+    assertThat(siteA.record.listStoredEntries())
+        .filteredOn(Counters::isElementTombstone)
+        .hasSize(count);
+    assertThat(send(siteA, 1, builder().set("lab", List.of("v11"))))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    siteA.write(Mutation.DELETE, null);
+    assertThat(siteA.record.pruneFloors((_, _) -> true).isEmpty()).isTrue();
+  }
+
+  @Test
+  void rejoinKeepsTheTimesOfRemovedElementsAndOfIncrements() {
+    var site = new HistoryReplica(0);
+    var lost = new HistoryReplica(1);
+    send(lost.replica, 5, builder().remove("tags", "fever").increment("lab", 1));
+    send(lost.replica, 9, builder().increment("lab", 2));
+    send(site.replica, 7, builder().set("lab", null));
+
+    site.rejoin(lost, Actor.getSalvageActor(lost.replica.actor));
+
+    assertThat(send(site.replica, 1, builder().add("tags", "fever")))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(site.getFields()).isEqualTo(Value.from(Map.of("lab", 2)));
   }
 
   /** A later null without an event time hides the {@code updates}, and a job removes them all. */

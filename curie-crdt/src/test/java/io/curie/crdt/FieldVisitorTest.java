@@ -60,7 +60,8 @@ final class FieldVisitorTest {
     var observed = ObservedValues.ofRead(record, null);
     if (observed != null && observed.hasAllElements() && record.getSuppressedEntries().isEmpty()) {
       assertThat(listFingerprints(observed))
-          .isEqualTo(listFingerprints(ObservedValues.ofEntries(visible, Mutation.Rules.CURRENT)));
+          .isEqualTo(
+              listFingerprints(ObservedValues.ofEntries(record, visible, Mutation.Rules.CURRENT)));
     }
   }
 

@@ -12,7 +12,6 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A form returns a blank value as any blank input, which is no edit. */
 final class FormBlankTest {
@@ -104,7 +103,6 @@ final class FormBlankTest {
   }
 
   @Test
-  @ExpectedToFail("A context has only the exact fingerprints of set elements")
   void untouchedFormAddsNoNearestDoubleOfARemovedElement() {
     var exact = new BigInteger("12345678901234567890");
     var rounded = new BigInteger("12345678901234567000");

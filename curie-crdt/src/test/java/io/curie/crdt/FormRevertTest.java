@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revert treats a form's difference as an increment. */
 final class FormRevertTest {
@@ -140,8 +139,6 @@ final class FormRevertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A subtraction does not tell whether another writer's increment is inside its parts")
   void revertsOfTwoJobsRemoveTheirCommonCounter() {
     var site = new HistoryReplica(0);
     save(site, null, builder().set("name", "Ann"));

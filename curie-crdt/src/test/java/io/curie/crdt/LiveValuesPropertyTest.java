@@ -45,6 +45,21 @@ final class LiveValuesPropertyTest {
   }
 
   @Test
+  void setWithoutFingerprintsReplacesAMemberThatWasHiddenSinceItsRead() {
+    var site = new Replica(0);
+    var other = new Replica(1);
+    site.update(Update.builder().set("lab", Map.of("result", "read")));
+    ReadContext context = site.getContext().withoutValues();
+    other.clockMillis += 1000;
+    other.update(Update.builder().set("lab", Map.of("code", "concurrent")));
+    site.join(other);
+
+    site.save(Update.builder().set("lab.result", "new"), context);
+
+    assertThat(listTokens(site)).containsExactlyInAnyOrder("concurrent", "new");
+  }
+
+  @Test
   void recordIsMarkedExactlyUntilAKeepHasReadItsDeletes() {
     Seeds.runEach(300, seed -> checkHistory(new History(seed, /* deletesOften= */ true)));
   }

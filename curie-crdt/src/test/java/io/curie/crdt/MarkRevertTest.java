@@ -26,6 +26,22 @@ final class MarkRevertTest {
     Seeds.runEach(4000, seed -> new Run(new Random(seed * 0x9E3779B97F4A7C15L)).checkRevert());
   }
 
+  @Test
+  void keepThatIsConcurrentWithTheJobsDeleteLeavesNoMark() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    east.update(null, builder().set("name", "Ann"));
+    east.converge(west);
+    east.write(JOB, Mutation.DELETE);
+    west.update(null, builder().set("phone", "555-0100").keep(true));
+    east.converge(west);
+
+    east.revert(JOB);
+
+    assertThat(east.read().fields().members()).containsOnlyKeys("name", "phone");
+    assertThat(east.read().deletedConcurrently()).isFalse();
+  }
+
   private static final class Run {
     private final Random random;
     private final List<HistoryReplica> sites =

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a conflict displays and lists if a message has superseded a concurrent map. */
 final class RetractionTest {
@@ -61,9 +60,7 @@ final class RetractionTest {
       if (path.equals("lab") && (choice == 0 || choice > 3)) {
         retractionDay = Math.max(retractionDay, day);
       }
-      if (choice != 3 || path.equals("lab")) {
-        daysByToken.put(token, day);
-      }
+      daysByToken.put(token, day);
       site.join(other);
       if (choice > 0) {
         tokens.add(token);
@@ -142,13 +139,11 @@ final class RetractionTest {
   }
 
   @Test
-  @ExpectedToFail("A run of increments has one total, with the time of its latest increment")
   void concurrentLaterIncrementDisplaysNoRetractedIncrement() {
     assertDisplaysOnlyTheLaterEdit(Source.COUNTER);
   }
 
   @Test
-  @ExpectedToFail("A set belongs to every object of its map's conflict")
   void concurrentLaterMemberDisplaysNoRetractedNestedSet() {
     send(siteA, 3, builder().add("lab.result", "positive"));
     send(siteB, 7, builder().set("lab", null));

@@ -3,8 +3,10 @@ package io.curie.crdt;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The specification of a revert in docs/history.md, for slots that keep their types. It knows only
@@ -36,9 +38,13 @@ final class RevertModel {
       Kind kind,
       long value,
       long readNumber,
-      boolean isJob,
+      @Nullable String job,
       BitSet received,
-      BitSet observed) {}
+      BitSet observed) {
+    boolean isJob() {
+      return job != null;
+    }
+  }
 
   private final List<Write> writes = new ArrayList<>();
 
@@ -84,7 +90,7 @@ final class RevertModel {
         .anyMatch(
             later ->
                 later.kind == Kind.FORM
-                    && !later.isJob
+                    && !later.isJob()
                     && (later.readNumber & form.value) != 0
                     && (hasReadJobAssignment(form) || !hasReadJobAssignment(later)));
   }
@@ -93,12 +99,20 @@ final class RevertModel {
     return writes.stream()
         .anyMatch(
             write ->
-                write.isJob && write.kind == Kind.REPLACE && (form.readNumber & write.value) != 0);
+                write.isJob()
+                    && write.kind == Kind.REPLACE
+                    && (form.readNumber & write.value) != 0);
   }
 
   private boolean remainsAfterRevert(int unit) {
     List<Write> removers = writes.stream().filter(write -> removes(write, unit)).toList();
-    return !writes.get(unit).isJob
+    Write write = writes.get(unit);
+    // Another job's reset keeps a job's assignment from being undone, and its revert restores that.
+    boolean isKept =
+        write.kind == Kind.REPLACE
+            && !removers.isEmpty()
+            && removers.stream().noneMatch(each -> Objects.equals(each.job, write.job));
+    return (!write.isJob() || isKept)
         && removers.stream().allMatch(Write::isJob)
         && (removers.isEmpty() || !removers.stream().allMatch(this::isBlocked));
   }
@@ -118,7 +132,7 @@ final class RevertModel {
   private boolean isBlocked(Write write) {
     for (int index = 0; index < writes.size(); index++) {
       Write other = writes.get(index);
-      if (!other.isJob
+      if (!Objects.equals(other.job, write.job)
           && !other.kind.isIncrement()
           && other.slot.equals(write.slot)
           && !write.received.get(index)) {

@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import static io.curie.crdt.HistoryChanges.checkChanges;
+import static io.curie.crdt.HistoryChanges.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.Mutation.Protection;
@@ -243,7 +245,16 @@ final class RevertPropertyTest {
 
   @Test
   void revertsOfTwoJobsMatchTheModel() {
-    runClusters(3000, cluster -> new ModelRun(cluster, "form").checkTwoJobs());
+    runClusters(
+        3000, cluster -> new ModelRun(cluster, "form").checkTwoJobs(/* hasResets= */ false));
+    runClusters(
+        1000, cluster -> new ModelRun(cluster, "counter").checkTwoJobs(/* hasResets= */ true));
+    runClusters(1000, cluster -> new ModelRun(cluster, "form").checkTwoJobs(/* hasResets= */ true));
+  }
+
+  @Test
+  void revertsOfTwoJobsAmidResetsCountNothingTwiceAndNeedNoRepetition() {
+    runClusters(1000, cluster -> new ModelRun(cluster, "form").checkTwoJobsAmidResets());
   }
 
   @Test
@@ -271,6 +282,7 @@ final class RevertPropertyTest {
    * RevertModel}.
    */
   private static final class ModelRun {
+    private static final List<String> JOBS = List.of(JOB, "other");
     private static final List<String> MEMBERS = List.of("x", "y");
 
     private record Read(ReadContext context, BitSet observed, RecordBody body) {}
@@ -287,6 +299,10 @@ final class RevertPropertyTest {
 
     private String job = JOB;
     private int valueCount;
+    private int valueStep = 1;
+
+    /** The sum of the increments and differences of all jobs. */
+    private long jobIncrements;
 
     ModelRun(Cluster cluster) {
       this(
@@ -362,35 +378,81 @@ final class RevertPropertyTest {
       }
     }
 
-    /** Two jobs send increments and forms, and are reverted in turn or in two sites at once. */
-    void checkTwoJobs() {
-      List<String> jobs = List.of(JOB, "other");
+    /** Two jobs and the users write anything, and then send increments and forms amid reverts. */
+    void checkTwoJobs(boolean hasResets) {
       cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
       convergeAll();
-      for (int count = random.nextInt(24); count > 0; count--) {
-        job = cluster.choose(jobs);
-        int site = random.nextInt(SITE_COUNT);
-        if (random.nextInt(4) == 0 && cluster.sites.get(site).hasWriteOf(job)) {
-          cluster.trace.add(
-              "site=" + site + " job=" + job + " " + cluster.sites.get(site).revert(job));
+      runStepsOfTwoJobs(random.nextInt(10), /* mayRevert= */ false, hasResets);
+      runStepsOfTwoJobs(random.nextInt(24), /* mayRevert= */ true, /* mayReset= */ false);
+      Set<Long> expected = model.listValues(slot);
+      if (random.nextBoolean()) {
+        revertBothJobs(/* isConcurrent= */ true);
+        if (expected.isEmpty()) {
+          // Neither site could tell that the other cancels the rest of the counter.
+          assertThat(listConvergedValues()).isSubsetOf(0L);
         } else {
-          write(site, random.nextInt(3) > 0, /* mayReset= */ false);
+          checkValues(expected, hasResets);
+        }
+      }
+      for (int round = 0; round < 2; round++) {
+        revertBothJobs(/* isConcurrent= */ false);
+        checkValues(expected, hasResets);
+      }
+    }
+
+    private void checkValues(Set<Long> expected, boolean hasResets) {
+      Set<Long> values = listConvergedValues();
+      if (hasResets && slot.equals("form") && !expected.isEmpty()) {
+        // An early revert turns a form's number into an assignment, which no later form replaces.
+        assertThat(values).containsAll(expected).allMatch(value -> (value & jobIncrements) == 0);
+      } else {
+        assertThat(values).isEqualTo(expected);
+      }
+    }
+
+    /** Resets follow reverts too. A restored value may then stay, which the model does not tell. */
+    void checkTwoJobsAmidResets() {
+      // A value that counts twice or three times sets an odd bit.
+      valueStep = 2;
+      cluster.sites.getFirst().update(null, Update.builder().set("name", "Ada"));
+      convergeAll();
+      runStepsOfTwoJobs(random.nextInt(20), /* mayRevert= */ true, /* mayReset= */ true);
+
+      revertBothJobs(/* isConcurrent= */ false);
+
+      Set<Long> values = listConvergedValues();
+      assertThat(values).allMatch(value -> (value & ~0x5555555555555555L) == 0, "has even bits");
+      assertThat(values).allMatch(value -> (value & jobIncrements) == 0, "has no job's increment");
+      revertBothJobs(/* isConcurrent= */ false);
+      assertThat(listConvergedValues()).as("repetition").isEqualTo(values);
+    }
+
+    private void runStepsOfTwoJobs(int stepCount, boolean mayRevert, boolean mayReset) {
+      for (int count = stepCount; count > 0; count--) {
+        job = cluster.choose(JOBS);
+        int site = random.nextInt(SITE_COUNT);
+        if (mayRevert && random.nextInt(4) == 0) {
+          revertIfWritten(site, job);
+        } else {
+          write(site, random.nextInt(3) > 0, mayReset);
         }
         converge(random.nextInt(SITE_COUNT), random.nextInt(SITE_COUNT));
       }
       convergeAll();
-      boolean isConcurrent = random.nextBoolean();
-      for (int round = 0; round < 2; round++) {
-        for (int index = 0; index < jobs.size(); index++) {
-          HistoryReplica site = cluster.sites.get(isConcurrent ? index : 0);
-          if (site.hasWriteOf(jobs.get(index))) {
-            cluster.trace.add("revert " + site.revert(jobs.get(index)));
-          }
-        }
-        Set<Long> expected = model.listValues(slot);
-        // The subtractions of two jobs leave their common run as 0.
-        assertThat(listConvergedValues())
-            .isIn(expected, expected.isEmpty() ? Set.of(0L) : expected);
+    }
+
+    private void revertBothJobs(boolean isConcurrent) {
+      revertIfWritten(0, JOBS.getFirst());
+      revertIfWritten(isConcurrent ? 1 : 0, JOBS.getLast());
+    }
+
+    private void revertIfWritten(int site, String name) {
+      HistoryReplica replica = cluster.sites.get(site);
+      if (replica.hasWriteOf(name)) {
+        RevertResult result = replica.revert(name);
+        cluster.trace.add(
+            "site=%d revert=%s kept=%s -> %s"
+                .formatted(site, name, result.keptFields(), describe(replica.read())));
       }
     }
 
@@ -511,7 +573,8 @@ final class RevertPropertyTest {
 
     private void writeKind(int site, boolean isJob, Kind kind, Read read) {
       var known = (BitSet) received.get(site).clone();
-      long value = slot.equals("set") ? 1 : 1L << valueCount++;
+      long value = slot.equals("set") ? 1 : 1L << (valueStep * valueCount++);
+      jobIncrements += isJob && kind.isIncrement() ? value : 0;
       long readNumber = kind == Kind.FORM ? read.body.fields().get(FieldPath.of(slot)).asLong() : 0;
       List<String> slots = List.of(slot);
       BitSet observed = read.observed;
@@ -531,7 +594,9 @@ final class RevertPropertyTest {
       var edit = new Mutation.Edit(edits, false, Requirement.NONE, Protection.TYPES);
       if (cluster.tryWrite(site, isJob ? job : null, edit, read.context)) {
         for (String name : slots) {
-          var write = new RevertModel.Write(name, kind, value, readNumber, isJob, known, observed);
+          var write =
+              new RevertModel.Write(
+                  name, kind, value, readNumber, isJob ? job : null, known, observed);
           received.get(site).set(model.addWrite(write));
         }
       }
@@ -597,67 +662,5 @@ final class RevertPropertyTest {
             }
           }
         });
-  }
-
-  private static void checkChanges(List<FieldChange> changes, RecordBody before, RecordBody after) {
-    Map<FieldPath, FieldChange> changesByField = new HashMap<>();
-    changes.forEach(change -> changesByField.put(change.field(), change));
-    Set<FieldPath> paths = new HashSet<>(changesByField.keySet());
-    for (RecordBody body : new RecordBody[] {before, after}) {
-      if (body != null) {
-        addLeafPaths(List.of(), body.fields(), paths);
-        paths.addAll(body.conflicts().keySet());
-      }
-    }
-    for (FieldPath path : paths) {
-      List<Value> former = readValues(before, path);
-      List<Value> present = readValues(after, path);
-      FieldChange change = changesByField.get(path);
-      if (former.size() > 1 || present.size() > 1) {
-        assertThat(change == null ? present : change.before()).as("%s", path).isEqualTo(former);
-        assertThat(change == null ? former : change.after()).as("%s", path).isEqualTo(present);
-      } else if (change == null) {
-        assertThat(omitObjects(former)).as("%s", path).isEqualTo(omitObjects(present));
-      } else {
-        checkSide(change.before(), former);
-        checkSide(change.after(), present);
-      }
-    }
-  }
-
-  /** Outside a conflict, an entry lists an object by its members, and a set by its elements. */
-  private static void checkSide(List<Value> listed, List<Value> read) {
-    if (!listed.isEmpty()
-        || omitObjects(read).stream().anyMatch(value -> !(value instanceof Value.ArrayValue))) {
-      assertThat(listed).isEqualTo(read);
-    }
-  }
-
-  private static List<Value> omitObjects(List<Value> values) {
-    return values.stream().filter(value -> !(value instanceof Value.ObjectValue)).toList();
-  }
-
-  private static void addLeafPaths(List<String> names, Value value, Set<FieldPath> paths) {
-    if (!(value instanceof Value.ObjectValue object)) {
-      paths.add(new FieldPath(names));
-      return;
-    }
-    object
-        .members()
-        .forEach(
-            (name, member) -> {
-              List<String> memberNames = new ArrayList<>(names);
-              memberNames.add(name);
-              addLeafPaths(memberNames, member, paths);
-            });
-  }
-
-  /** Returns the values of a field, the displayed one first. */
-  private static List<Value> readValues(RecordBody body, FieldPath path) {
-    if (body != null && body.conflicts().containsKey(path)) {
-      return body.conflicts().get(path).stream().map(Candidate::value).toList();
-    }
-    Value value = body == null ? null : body.fields().get(path);
-    return value == null ? List.of() : List.of(value);
   }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The revert of a job after one counter has changed in both sites of a split. */
 final class SplitFormRevertTest {
@@ -56,7 +55,6 @@ final class SplitFormRevertTest {
   }
 
   @Test
-  @ExpectedToFail("A revert does not restore the base that the job's form has replaced")
   void removalThatIsConcurrentWithARevertKeepsTheNumberOfAUsersForm() {
     var east = new HistoryReplica(0);
     var west = new HistoryReplica(1);
@@ -67,6 +65,51 @@ final class SplitFormRevertTest {
     east.converge(west);
 
     assertThat(west.getFields()).isEqualTo(Value.from(Map.of("count", 102)));
+  }
+
+  @Test
+  void removalThatHasReadTheUsersFormLeavesNothingOfItAfterARevert() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    save(west, null, builder().set("name", "Ann").increment("count", 100));
+    save(west, null, builder().form(Map.of("count", 102)));
+    east.converge(west);
+    save(east, JOB, builder().form(Map.of("count", 142)));
+    east.revert(JOB);
+    save(west, null, builder().unset("count"));
+
+    east.converge(west);
+
+    assertThat(west.getFields()).isEqualTo(Value.from(Map.of("name", "Ann")));
+  }
+
+  @Test
+  void formsOfManyJobsKeepOnlyAFewBases() {
+    var site = new HistoryReplica(0);
+    saveFormsOfUserAndJob(site, new HistoryReplica(1));
+    for (int index = 0; index < 40; index++) {
+      save(site, JOB + index / 2, builder().form(Map.of("count", index)));
+    }
+
+    assertThat(site.getFields()).isEqualTo(Value.from(Map.of("count", 39)));
+    assertThat(site.read().conflicts()).isEmpty();
+    assertThat(site.replica.record.listStoredEntries()).filteredOn(Counters::isBase).hasSize(3);
+  }
+
+  @Test
+  void revertOfARemovalRestoresNoIncrementThatAnotherSiteHasReverted() {
+    var east = new HistoryReplica(0);
+    var west = new HistoryReplica(1);
+    save(east, null, builder().increment("count", 100));
+    save(east, JOB, builder().increment("count", 1));
+    east.converge(west);
+    west.revert(JOB);
+    save(east, "other", builder().unset("count"));
+    east.revert("other");
+
+    east.converge(west);
+
+    assertThat(west.getFields()).isEqualTo(Value.from(Map.of("count", 100)));
   }
 
   /** Both sites have the count 100, and only {@code east} has the forms with 102 and 142. */

@@ -1,0 +1,163 @@
+package io.curie.crdt;
+
+import io.curie.crdt.IncrementTimes.Segment;
+import io.curie.crdt.Subtraction.Part;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Divides a counter at the time of one of the {@link Retractions}. The later part is the counter as
+ * if the retraction had removed the earlier increments and assignments. A read computes it, so
+ * nothing of it is stored.
+ */
+final class RetractedCounter {
+  enum Extent {
+    NONE,
+    PART,
+    ALL,
+    /** A run has earlier and later increments, but not their sums. Nothing may be displayed. */
+    UNKNOWN
+  }
+
+  private final List<Entry> counter;
+  private final long timeMillis;
+  private final List<Entry> laterEntries = new ArrayList<>();
+  private boolean hasEarlierWrite;
+  private boolean isSumUnknown;
+
+  /** The {@code counter} has sorted entries, and no orphan floor. */
+  RetractedCounter(List<Entry> counter, long timeMillis) {
+    this.counter = counter;
+    this.timeMillis = timeMillis;
+    for (Entry total : Entries.filter(counter, Entry::isTotal)) {
+      if (Counters.isContinuable(total)) {
+        divideRun(Entries.selectPrefix(counter, total.copyPrefix(total.keyLength() - 1)));
+      } else if (Counters.isSubtraction(total) || isLater(total)) {
+        laterEntries.add(total);
+      } else {
+        hasEarlierWrite = true;
+      }
+    }
+    laterEntries.sort(null);
+  }
+
+  Extent getExtent() {
+    if (!hasEarlierWrite) {
+      return Extent.NONE;
+    }
+    if (Subtraction.omitCancelledTotals(counter).stream().noneMatch(this::isLater)) {
+      return Extent.ALL;
+    }
+    return isSumUnknown ? Extent.UNKNOWN : Extent.PART;
+  }
+
+  /** Returns the entries to display. A derived subtraction cancels the earlier part of a run. */
+  List<Entry> listLaterEntries() {
+    return switch (getExtent()) {
+      case NONE -> counter;
+      case PART -> laterEntries;
+      case ALL, UNKNOWN -> List.of();
+    };
+  }
+
+  /** Returns the stamp of the latest write. */
+  Stamp getLatestStamp() {
+    return Collections.max(
+            Entries.filter(counter, Entry::isTotal), Comparator.comparing(Entry::stamp))
+        .stamp();
+  }
+
+  private boolean isLater(Entry entry) {
+    if (!entry.isTotal()) {
+      return false;
+    }
+    return Counters.isContinuable(entry)
+        ? IncrementTimes.listSegments(entry).stream()
+            .anyMatch(segment -> segment.lastMillis() >= timeMillis)
+        : entry.stamp().getTimeMillis() >= timeMillis;
+  }
+
+  /** The {@code run} is a total, and its floor if it has one. */
+  private void divideRun(List<Entry> run) {
+    Entry total = run.getFirst();
+    Dot name = Counters.getRun(total);
+    List<Subtraction> subtractions =
+        Subtraction.listEffective(counter).stream().filter(each -> each.appliesTo(name)).toList();
+    NavigableSet<RunPoint> includedPoints = listIncludedPoints(total);
+    RunPoint start = run.getLast().isFloor() ? RunPoint.of(run.getLast()) : RunPoint.START;
+    List<Part> parts = new ArrayList<>();
+    boolean hasLaterSegment = false;
+    boolean wasEarlier = false;
+    RunPoint lower = start;
+    for (Segment segment : IncrementTimes.listSegments(total)) {
+      if (segment.end().sequence() <= start.sequence()) {
+        continue;
+      }
+      boolean isEarlier = segment.firstMillis() < timeMillis;
+      hasLaterSegment |= segment.lastMillis() >= timeMillis;
+      isSumUnknown |=
+          (isEarlier && segment.lastMillis() >= timeMillis)
+              || (isEarlier != wasEarlier && !lower.equals(start) && isInPart(lower, subtractions));
+      if (isEarlier) {
+        hasEarlierWrite = true;
+        List<RunPoint> ends =
+            new ArrayList<>(includedPoints.subSet(lower, false, segment.end(), false));
+        ends.add(segment.end());
+        for (RunPoint end : ends) {
+          parts.add(new Part(end.sequence(), 0, sumRange(lower, end, subtractions).negate()));
+          lower = end;
+        }
+      }
+      lower = segment.end();
+      wasEarlier = isEarlier;
+    }
+    if (!hasLaterSegment && !parts.isEmpty()) {
+      return;
+    }
+    laterEntries.addAll(run);
+    if (!parts.isEmpty()) {
+      long id = Summary.hashId(name.actor(), name.sequence(), 0) + timeMillis;
+      laterEntries.add(
+          new Subtraction(id, name, parts.getFirst().sequence(), parts)
+              .toEntry(total.copyPrefix(total.pathLength()), total.stamp())
+              .withOrdinal(total.ordinal()));
+    }
+  }
+
+  /** Returns the points up to which the counter's assignments include the run of {@code total}. */
+  private NavigableSet<RunPoint> listIncludedPoints(Entry total) {
+    NavigableSet<RunPoint> points = new TreeSet<>(Comparator.comparingLong(RunPoint::sequence));
+    for (Entry assignment : Entries.filter(counter, Counters::isAssignment)) {
+      Counters.listIncludedFloors(assignment).stream()
+          .filter(floor -> Counters.isSameRun(floor, total))
+          .forEach(floor -> points.add(RunPoint.of(floor)));
+    }
+    return points;
+  }
+
+  /** Returns whether one part may cancel increments on both sides of {@code point}. */
+  private static boolean isInPart(RunPoint point, List<Subtraction> subtractions) {
+    return subtractions.stream()
+        .anyMatch(
+            each ->
+                each.firstSequence() <= point.sequence()
+                    && point.sequence() < each.getLastSequence()
+                    && each.parts().stream()
+                        .noneMatch(part -> part.sequence() == point.sequence()));
+  }
+
+  /** Returns the sum of the uncancelled increments after {@code lower} and up to {@code upper}. */
+  private static BigInteger sumRange(
+      RunPoint lower, RunPoint upper, List<Subtraction> subtractions) {
+    return subtractions.stream()
+        .flatMap(subtraction -> subtraction.parts().stream())
+        .filter(part -> lower.sequence() < part.sequence() && part.sequence() <= upper.sequence())
+        .map(Part::amount)
+        .reduce(upper.amount().subtract(lower.amount()), BigInteger::add);
+  }
+}
