@@ -20,6 +20,7 @@ final class ConcurrentCopyTest {
   void copyThatIsConcurrentWithARecreationHoldsItsRecordsUntilTheNextOne() {
     var first = new SiteOperator(script, 0);
     var second = new SiteOperator(script, 1);
+    eraseOriginal();
     second.execute("table.mark_copy", MARK);
     script.runSeconds(3);
     first.execute("table.drop", Map.of("table", TABLE));
@@ -42,6 +43,12 @@ final class ConcurrentCopyTest {
     createTable(0);
     script.update(0, "case", Update.builder().set("status", "unrelated"));
     first.waitUntil(site -> readState(site).equals(Value.of("purged")));
+  }
+
+  private void eraseOriginal() {
+    script.call(0, new Request.PutTable("original", false));
+    assertThat(script.call(0, new Request.EraseRecord("original", "case", null)))
+        .isNotInstanceOf(Response.Failure.class);
   }
 
   private void createTable(int site) {

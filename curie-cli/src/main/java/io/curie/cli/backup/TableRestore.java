@@ -1,7 +1,9 @@
 package io.curie.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
 import io.curie.cli.transfer.ContentWriter;
@@ -58,6 +60,9 @@ public final class TableRestore {
   private final Set<String> printedErrors = new HashSet<>();
   private volatile boolean isTableDeclared;
 
+  /** Whether the target has {@link #fieldTypes} already, and no record has been rejected yet. */
+  private volatile boolean keepsFieldTypes;
+
   /** The option that the copy gets. It is null to keep the existing or default one. */
   private volatile @Nullable Boolean requiresContext;
 
@@ -66,6 +71,9 @@ public final class TableRestore {
 
   /** The source table, and the tables whose records it had copied at the time of the backup. */
   private final Set<String> origins = new ConcurrentSkipListSet<>();
+
+  /** The site's present origins of the source, if the backup does not name them. */
+  private final Set<String> assumedOrigins = new ConcurrentSkipListSet<>();
 
   /**
    * Null if the backup lacks the source's definition, so that {@link #origins} may be incomplete.
@@ -101,7 +109,13 @@ public final class TableRestore {
     directory.forEachPartition(
         manifest,
         reader ->
-            forEachBatch(reader, sourceTable, batch -> writeBatch(batch, targetTable, writer)));
+            forEachBatch(
+                reader,
+                sourceTable,
+                batch -> {
+                  writeBatch(batch, targetTable, writer);
+                  confirmMark(batch, sourceTable, targetTable);
+                }));
     if (isTableDeclared) {
       declareTable(targetTable, /* isComplete= */ true);
       markCopy(targetTable, /* isRunning= */ false);
@@ -111,11 +125,49 @@ public final class TableRestore {
 
   private void markCopy(String targetTable, boolean isRunning) throws IOException {
     for (String origin : origins) {
-      sendMark(origin, targetTable, Map.of("is_running", isRunning));
+      JsonNode result = sendMark(origin, targetTable, Map.of("is_running", isRunning));
+      if (backupId == null) {
+        result.path("origins").forEach(table -> assumedOrigins.add(table.asText()));
+      }
     }
   }
 
-  private void sendMark(String sourceTable, String targetTable, Map<String, Boolean> flags)
+  /**
+   * Follows the write of {@code batch}. Another run may have ended the mark since its check for
+   * erasures, or a drop may have given the target's name to another table.
+   */
+  private void confirmMark(List<KeyedRecord> batch, String sourceTable, String targetTable)
+      throws IOException {
+    boolean isReplaced = false;
+    try {
+      if (sendMark(sourceTable, targetTable, Map.of("requires_mark", true))
+          .path("is_running")
+          .asBoolean()) {
+        return;
+      }
+    } catch (ApiException e) {
+      if (!e.getCode().equals("precondition_failed")) {
+        throw e;
+      }
+      isReplaced = true;
+    }
+    markCopy(targetTable, /* isRunning= */ !isReplaced);
+    if (isReplaced) {
+      throw new IOException(
+          "NEW_TABLE %s was dropped and created again during the copy, and may have received some records"
+              .formatted(targetTable));
+    }
+    List<String> erasedKeys = List.copyOf(findErasedKeys(batch));
+    List<@Nullable RecordData> copies =
+        erasedKeys.isEmpty() ? List.of() : Responses.fetchRecords(client, targetTable, erasedKeys);
+    for (int index = 0; index < copies.size(); index++) {
+      if (copies.get(index) != null) {
+        site.send(ApiRequest.eraseRecord(targetTable, erasedKeys.get(index)));
+      }
+    }
+  }
+
+  private JsonNode sendMark(String sourceTable, String targetTable, Map<String, Boolean> flags)
       throws IOException {
     Map<String, Object> arguments = new HashMap<>(flags);
     arguments.put("table", targetTable);
@@ -123,7 +175,7 @@ public final class TableRestore {
     if (backupId != null) {
       arguments.put("backup", backupId);
     }
-    site.send(ApiRequest.administer(AdminOperation.TABLE_MARK_COPY, arguments));
+    return site.send(ApiRequest.administer(AdminOperation.TABLE_MARK_COPY, arguments));
   }
 
   private @Nullable JsonNode findTable(String name) throws IOException {
@@ -147,6 +199,7 @@ public final class TableRestore {
             && !target.path("field_types").equals(Json.toTree(sourceTypes));
     requiresContext = target == null ? source.requiresContext() : null;
     fieldTypes = hasOtherTypes ? null : sourceTypes;
+    keepsFieldTypes = !hasOtherTypes && target != null && !target.path("field_types").isEmpty();
   }
 
   /**
@@ -157,7 +210,8 @@ public final class TableRestore {
     site.send(
         ApiRequest.createTable(targetTable, requiresContext)
             .withParameter(
-                "field_types", isComplete || fieldTypes == null ? fieldTypes : Map.of()));
+                "field_types",
+                isComplete || keepsFieldTypes || fieldTypes == null ? fieldTypes : Map.of()));
   }
 
   /**
@@ -242,6 +296,7 @@ public final class TableRestore {
       markCopy(targetTable, /* isRunning= */ true);
       isTableDeclared = true;
     }
+    boolean hadFieldTypes = keepsFieldTypes;
     Set<String> erasedKeys = findErasedKeys(batch);
     List<KeyedContent> contents = new ArrayList<>();
     List<ContentWriter.Outcome> outcomes = new ArrayList<>();
@@ -266,6 +321,11 @@ public final class TableRestore {
     contents.forEach(content -> outcomeKeys.add(content.key()));
     boolean hasRejection =
         outcomes.stream().anyMatch(outcome -> outcome.status() == ContentWriter.Status.REJECTED);
+    if (hasRejection && hadFieldTypes) {
+      clearFieldTypes(targetTable);
+      writeBatch(batch, targetTable, writer);
+      return;
+    }
     // A copy refuses a record that was erased in both tables since the first check.
     Set<String> lateKeys = hasRejection ? findErasedKeys(batch) : Set.of();
     long copiedCount = 0;
@@ -283,6 +343,15 @@ public final class TableRestore {
     counts.accumulateAndGet(new Counts(copiedCount, skippedCount, rejectedCount), Counts::add);
   }
 
+  private synchronized void clearFieldTypes(String targetTable) throws IOException {
+    if (keepsFieldTypes) {
+      site.send(
+          ApiRequest.createTable(targetTable, /* requireContext= */ null)
+              .withParameter("field_types", Map.of()));
+      keepsFieldTypes = false;
+    }
+  }
+
   private synchronized void printError(String error) {
     if (printedErrors.size() < MAX_PRINTED_ERROR_COUNT && printedErrors.add(error)) {
       remarks.accept("Rejected: " + error);
@@ -292,7 +361,7 @@ public final class TableRestore {
   private Set<String> findErasedKeys(List<KeyedRecord> batch) throws IOException {
     List<String> keys = listKeys(batch);
     Set<String> erasedKeys = new HashSet<>();
-    for (String origin : origins) {
+    for (String origin : Sets.union(origins, assumedOrigins)) {
       site.send(
               ApiRequest.administer(
                   AdminOperation.ERASURE_FILTER, Map.of("table", origin, "keys", keys)))

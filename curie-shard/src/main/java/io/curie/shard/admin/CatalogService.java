@@ -169,7 +169,8 @@ public final class CatalogService {
 
   /**
    * Records that a table holds records of another one, so that erasures' statuses name it. With
-   * {@code requires_mark}, it only refuses a table that is not yet a copy from that {@code backup}.
+   * {@code requires_mark}, it changes nothing: it refuses a table that is no copy from that {@code
+   * backup}, and otherwise tells whether that copy is running.
    */
   public void markCopy(AdminArguments arguments, Consumer<Response> callback) {
     arguments.checkNames("table", "source", "backup", "is_running", "requires_mark");
@@ -197,6 +198,13 @@ public final class CatalogService {
                 "table %s exists, and is not a copy from this backup; choose an unused name"
                     .formatted(table));
           }
+          if (requiresMark) {
+            boolean isRunning =
+                marks.contains(
+                    new CopyMark(table, source, mark.backupDigest(), CopyMark.State.RUNNING));
+            callback.accept(new Response.Admin(Value.from(Map.of("is_running", isRunning))));
+            return;
+          }
           // A copy that finishes also ends an interrupted one from another backup.
           Stream<CopyMark> runningMarks =
               marks.stream()
@@ -209,7 +217,7 @@ public final class CatalogService {
                   .distinct()
                   .map(key -> CatalogChange.put(key, mark.state().toDefinition()))
                   .toList();
-          applyChanges(requiresMark ? List.of() : changes, Map.of(), callback);
+          applyChanges(changes, Map.of("origins", catalog.listOrigins(source)), callback);
         });
   }
 

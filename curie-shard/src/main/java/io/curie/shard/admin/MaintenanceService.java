@@ -239,6 +239,8 @@ public record MaintenanceService(
         resolveKeys(arguments.getString("table"), List.of(arguments.getString("key")));
     PartitionKey key = keys.getFirst();
     String source = arguments.contains("source") ? arguments.getString("source") : null;
+    List<PartitionKey> sourceKeys =
+        source == null ? List.of() : resolveKeys(source, List.of(key.key().getKey()));
     findErasedKeys(
         keys,
         callback,
@@ -248,7 +250,17 @@ public record MaintenanceService(
           } else if (source == null) {
             respondWithStatus(NOT_ERASED, Set.of(), key, callback);
           } else {
-            catalogs.refresh(isCurrent -> purgeFormerValues(key, source, isCurrent, callback));
+            findErasedKeys(
+                sourceKeys,
+                callback,
+                erasedInSource -> {
+                  if (erasedInSource.isEmpty()) {
+                    respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+                  } else {
+                    catalogs.refresh(
+                        isCurrent -> purgeFormerValues(key, source, isCurrent, callback));
+                  }
+                });
           }
         });
   }
