@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.Row;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
@@ -30,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HistoryScenarioTest {
   private static final String MARKER = "q7Zr1xKw93Lm";
@@ -156,8 +160,9 @@ final class HistoryScenarioTest {
     assertThat(revert(0, false)).noneMatch(RevertResult::isChanged);
   }
 
-  @Test
-  void abortedRestoreLeavesNoHistoryRow() {
+  @ParameterizedTest(name = "isVersion4={0}")
+  @ValueSource(booleans = {false, true})
+  void abortedRestoreLeavesNoHistoryRow(boolean isVersion4) {
     startSites(2);
     write(0, "k", JOB, Update.builder().increment("count", 1));
     sites.awaitConvergence();
@@ -172,7 +177,8 @@ final class HistoryScenarioTest {
     var admin = new AdminCalls(sites.cluster);
     Backups.Image backup = new Backups(sites.cluster, admin).createBackup(0);
     long rowCount = countRows(1);
-    stageAndAbandonRestore(1, backup, () -> assertThat(countRows(1)).isGreaterThan(300));
+    stageAndAbandonRestore(
+        1, backup, isVersion4, () -> assertThat(countRows(1)).isGreaterThan(300));
 
     assertThat(countRows(1)).isEqualTo(rowCount);
     assertThat(sites.listRows(1, StoreTable.STREAMS)).noneMatch(row -> row.contains("aborted"));
@@ -207,6 +213,25 @@ final class HistoryScenarioTest {
 
   /** Sends only the partition of the key {@code k}, and waits until {@code site} has aborted. */
   private void stageAndAbandonRestore(int site, Backups.Image backup, Runnable onStaged) {
+    stageAndAbandonRestore(site, backup, /* isVersion4= */ false, onStaged);
+  }
+
+  /** Returns {@code chunk} without the coverage, as the command of 0.3.0 sent it. */
+  private static RowChunk removeCoverage(RowChunk chunk) {
+    return new RowChunk(
+        chunk.partition(),
+        chunk.catchUpId(),
+        chunk.pinId(),
+        chunk.attempt(),
+        chunk.pinSequences(),
+        chunk.afterKey(),
+        chunk.end(),
+        chunk.remainingRowCount(),
+        Row.encodeAll(Row.decodeAll(chunk.rows())));
+  }
+
+  private void stageAndAbandonRestore(
+      int site, Backups.Image backup, boolean isVersion4, Runnable onStaged) {
     var admin = new AdminCalls(sites.cluster);
     Map<String, Object> arguments = new HashMap<>(backup.toArguments());
     arguments.put("cluster", sites.cluster.getConfig().getFingerprint());
@@ -214,7 +239,7 @@ final class HistoryScenarioTest {
         admin.callUntil(site, "backup.restore", arguments, result -> result.containsKey("id"));
     int partition = Partitioner.getPartition(TABLE, "k", backup.partitions().size());
     assertThat(backup.toChunks(AdminCalls.getMember(restore, "id").asLong(), partition))
-        .allMatch(chunk -> admin.tryWriteChunk(site, chunk));
+        .allMatch(chunk -> admin.tryWriteChunk(site, isVersion4 ? removeCoverage(chunk) : chunk));
     sites.runSeconds(1);
     onStaged.run();
     sites.runSeconds(70);

@@ -171,6 +171,39 @@ public record HistoryIndex(int partition) {
     return day;
   }
 
+  /**
+   * Removes about {@code limit} rows that {@code sequences} does not cover, and that expire on
+   * {@code firstDay} or later. A seek counts as a row.
+   *
+   * @return the day from which to continue, or {@link #NO_DAY}
+   */
+  int removeUncoveredRows(Store store, VersionVector sequences, int firstDay, int limit) {
+    byte[] from = encodeDotKey(firstDay, 0, 0);
+    byte[] end = StoreKeys.getPrefixEnd(startKey('d').toByteArray());
+    for (int count = 0; ; count++) {
+      try (StoreCursor cursor = store.openCursor(StoreTable.STREAMS, from, end, false)) {
+        if (!cursor.next()) {
+          return NO_DAY;
+        }
+        ByteReader key = readDotKey(cursor);
+        int day = key.readInt();
+        var dot = new Dot(key.readInt(), key.readLong());
+        if (count >= limit && day > firstDay) {
+          return day;
+        } else if (dot.isCoveredBy(sequences)) {
+          from = encodeDotKey(day, dot.actor(), sequences.get(dot.actor()) + 1);
+        } else {
+          removeRow(store, dot, new ByteReader(cursor.getValue()));
+          store.delete(StoreTable.STREAMS, cursor.getKey());
+          from = StoreKeys.getSuccessor(cursor.getKey());
+          if (count >= limit) {
+            return day;
+          }
+        }
+      }
+    }
+  }
+
   private void removeRow(Store store, Dot dot, ByteReader value) {
     RecordKey rowKey = RecordKey.decode(value);
     CrdtRecord row = RecordStore.read(store, partition, rowKey);

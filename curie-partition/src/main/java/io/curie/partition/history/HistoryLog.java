@@ -42,7 +42,8 @@ public final class HistoryLog implements HistoryView {
       List<HistoryGap> gaps,
       List<MissingHistory.Entry> missing,
       @Nullable StagedRestore restore,
-      List<@Encoded.Fixed Integer> version4Actors) {}
+      List<@Encoded.Fixed Integer> version4Actors,
+      int hiddenRowsDay) {}
 
   /**
    * The restore or catch-up that has begun to stage its rows.
@@ -79,6 +80,9 @@ public final class HistoryLog implements HistoryView {
   /** The day on which the first row expires. */
   private int firstDay = HistoryIndex.NO_DAY;
 
+  /** See {@link #getHiddenRowsDay}. It affects no command's result, so replicas may differ. */
+  private int hiddenRowsDay = HistoryIndex.NO_DAY;
+
   /** Opens the state from {@code saved}, or empty if that is null. */
   public HistoryLog(RecordStore records, int partition, Listener listener, @Nullable Saved saved) {
     this.records = records;
@@ -91,6 +95,7 @@ public final class HistoryLog implements HistoryView {
       restore = saved.restore();
       version4Actors.addAll(saved.version4Actors());
       firstDay = saved.firstDay();
+      hiddenRowsDay = saved.hiddenRowsDay();
       saved.gaps().forEach(gap -> gapsByActor.put(gap.actor(), gap));
     }
   }
@@ -101,7 +106,8 @@ public final class HistoryLog implements HistoryView {
   }
 
   public Saved save() {
-    return new Saved(firstDay, listGaps(), missing.save(), restore, List.copyOf(version4Actors));
+    return new Saved(
+        firstDay, listGaps(), missing.save(), restore, List.copyOf(version4Actors), hiddenRowsDay);
   }
 
   @Override
@@ -253,6 +259,22 @@ public final class HistoryLog implements HistoryView {
     return true;
   }
 
+  @Override
+  public int getHiddenRowsDay() {
+    return hiddenRowsDay;
+  }
+
+  /**
+   * Removes the next rows that expire from {@code day} on, and that an aborted restore of an
+   * earlier release has left. No restore may be running.
+   */
+  public void removeHiddenRows(int day, VersionVector appliedSequences) {
+    int nextDay = index.removeUncoveredRows(store, appliedSequences, day, EXPIRY_STEP_ROW_COUNT);
+    if (day <= hiddenRowsDay) {
+      hiddenRowsDay = nextDay;
+    }
+  }
+
   /**
    * Adds a row of a backup or salvage, if the other sites have it or will pull it from here. They
    * may have given up the gap of one of the {@code closedActors}.
@@ -272,6 +294,9 @@ public final class HistoryLog implements HistoryView {
     if (!dot.isCoveredBy(appliedSequences)
         || (gap != null && gap.contains(dot) && !closedActors.contains(dot.actor()))) {
       addUnlessErased(key, RecordedWrite.convertToDelta(row));
+      if (restore == null || !restore.hasRemovableRows()) {
+        hiddenRowsDay = 0;
+      }
     } else if (records.get(partition, key).isErased()) {
       listener.onErasedRows(key);
     }

@@ -37,4 +37,10 @@ public interface HistoryView {
 
   /** Returns whether a row expires before {@code day}. */
   boolean hasRowBefore(int day);
+
+  /**
+   * Returns the day for the next {@link HistoryLog#removeHiddenRows}, or {@link
+   * HistoryIndex#NO_DAY}.
+   */
+  int getHiddenRowsDay();
 }

@@ -88,16 +88,25 @@ final class HistoryLeader {
     }
     if (!isExpiring && !state.getHistory().isEmpty()) {
       int day = getConfirmedDay();
+      int hiddenRowsDay = state.getHistory().getHiddenRowsDay();
       if (state.getHistory().hasRowBefore(day)) {
-        isExpiring = true;
-        propose(
-            new Command.ExpireHistory(day),
-            () -> {
-              isExpiring = false;
-              services.work().submit(WorkClass.CLEANUP, this::poll);
-            });
+        proposeRemoval(new Command.ExpireHistory(day));
+      } else if (hiddenRowsDay != HistoryIndex.NO_DAY
+          && latestEpoch.get().catchUp() == null
+          && !state.needsAdvance(latestEpoch.get())) {
+        proposeRemoval(new Command.RemoveHiddenHistory(hiddenRowsDay));
       }
     }
+  }
+
+  private void proposeRemoval(Command command) {
+    isExpiring = true;
+    propose(
+        command,
+        () -> {
+          isExpiring = false;
+          services.work().submit(WorkClass.CLEANUP, this::poll);
+        });
   }
 
   private void adoptGap(HistoryGap gap) {

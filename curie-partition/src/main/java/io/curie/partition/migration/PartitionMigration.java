@@ -66,6 +66,7 @@ public final class PartitionMigration {
       JobSetCodec.encode(JobSet.ALL, target);
     }
     target.writeBoolean(false).writeList(gaps, (gap, output) -> output.writeInt(gap.actor()));
+    target.writeVarInt(0); // An aborted restore may have left rows of any day.
   }
 
   /** Converts the part {@code changes}, which gains an empty list of runs. */

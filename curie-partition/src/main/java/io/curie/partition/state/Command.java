@@ -15,6 +15,7 @@ import io.curie.partition.history.HistoryLog;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.partition.history.JobSet;
 import io.curie.partition.stream.BranchTip;
+import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.DeltaRunCodec;
 import io.curie.protocol.ByteReader;
@@ -246,6 +247,16 @@ public sealed interface Command {
   @Tag(121)
   record ExpireHistory(int day) implements Command {}
 
+  /** Runs {@link HistoryLog#removeHiddenRows}. */
+  @Tag(123)
+  record RemoveHiddenHistory(int day) implements Command {
+    void applyTo(HistoryLog history, @Nullable Epoch epoch, DeltaLogView deltas) {
+      if (epoch == null || epoch.catchUp() == null) {
+        history.removeHiddenRows(day, deltas.getAppliedSequences());
+      }
+    }
+  }
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
@@ -267,7 +278,10 @@ public sealed interface Command {
           ApplyRows.URGENT_TAG ->
           WorkClass.CATCH_UP_RECEIVE;
       case CommandCodec.APPLY_ROWS_TAG, CommandCodec.ADD_HISTORY_TAG -> WorkClass.WRITE_BACK;
-      case PruneFloors.ALL_RUNS_TAG, PruneFloors.RECENT_RUNS_TAG, CommandCodec.EXPIRE_HISTORY_TAG ->
+      case PruneFloors.ALL_RUNS_TAG,
+          PruneFloors.RECENT_RUNS_TAG,
+          CommandCodec.EXPIRE_HISTORY_TAG,
+          CommandCodec.REMOVE_HIDDEN_HISTORY_TAG ->
           WorkClass.CLEANUP;
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;

@@ -513,6 +513,7 @@ public final class PartitionState implements PartitionView {
       case Command.AddHistory add -> history.addItems(add.items(), add.filledGap());
       case Command.EndHistoryPull end -> end.applyTo(history);
       case Command.ExpireHistory(int day) -> history.removeExpired(day);
+      case Command.RemoveHiddenHistory removal -> removal.applyTo(history, epoch, deltas);
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
       case Command.ApplyRows step -> rows.runStep(step.keyCount());
       case Command.PruneBacklog prune -> pruneBacklog(prune);

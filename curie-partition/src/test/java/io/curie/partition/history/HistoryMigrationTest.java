@@ -34,7 +34,8 @@ final class HistoryMigrationTest {
                 List.of(gap),
                 List.of(new MissingHistory.Entry(gap, List.of(), HistoryIndex.NO_DAY, JobSet.ALL)),
                 null,
-                /* version4Actors= */ List.of(2)));
+                /* version4Actors= */ List.of(2),
+                /* hiddenRowsDay= */ 0));
   }
 
   @Test
