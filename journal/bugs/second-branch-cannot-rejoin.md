@@ -3,7 +3,6 @@
 - **Found by:** The developers knew of it, and an independent tester reproduced it on real processes.
 - **Symptom:** The second `rejoin` exited with 1, and its site's own writes were in no site.
 - **Cause:** An incarnation had one salvage actor, which can hold one branch.
-- **Fix:** [The next salvage actor](rejoin-ignores-newer-salvage.md) takes the other branch. A rejoin still refuses salvages that differ in
-  uncommitted writes, which a client may have retried.
+- **Fix:** [The next salvage actor](rejoin-ignores-newer-salvage.md) takes the other branch. Salvages that differ in uncommitted writes needed [a later fix](second-salvage-is-refused-whole.md).
 - **Cost:** None measured.
 - **Test:** `RejoinTest.salvagesOfTwoBranchesBothRejoin`

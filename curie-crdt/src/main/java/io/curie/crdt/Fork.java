@@ -105,32 +105,6 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return bases;
   }
 
-  /**
-   * Returns whether the renaming drops increments of {@code record} that {@code otherSequences}
-   * lacks, because the sum of their run at the fork is unknown.
-   */
-  public static boolean dropsIncrements(
-      List<Fork> forks,
-      CrdtRecord record,
-      CrdtRecord other,
-      VersionVector otherSequences,
-      Map<Long, PrunedFloor> prunedFloors) {
-    for (Entry total : Entries.filter(record.listStoredEntries(), Entry::isTotal)) {
-      Dot dot = total.getDot();
-      boolean isDropped = false;
-      for (Fork fork : forks) {
-        dot = fork.rename(dot);
-        isDropped |=
-            fork.spansFork(total)
-                && fork.rename(List.of(total), other.listStoredEntries(), prunedFloors).isEmpty();
-      }
-      if (isDropped && !dot.isCoveredBy(otherSequences) && !other.isErased()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private List<Entry> rename(
       List<Entry> entries, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> renamed = new ArrayList<>();
@@ -283,7 +257,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return renameRun(dot, dot.sequence());
   }
 
-  private static List<Entry> selectRun(List<Entry> entries, Entry member) {
+  static List<Entry> selectRun(List<Entry> entries, Entry member) {
     return Entries.filter(entries, entry -> Counters.isSameRun(entry, member));
   }
 }

@@ -72,7 +72,7 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
         // A rejoin has renamed the whole run, but not its id in the archive.
         pruned = salvagedFloors.get(PrunedFloor.getRunId(entry, originalOwner));
       }
-      if (pruned == null) {
+      if (pruned == null || hasFloor(entry, pruned.lastSequence())) {
         continue;
       }
       var lastDot = new Dot(Counters.getRunOwner(entry), pruned.lastSequence());
@@ -91,6 +91,13 @@ public record PrunedRemovals(RecordDiff diff, CrdtRecord existing, Dot dot) {
       }
     }
     return floors;
+  }
+
+  /** A rejoin archives a sum that it removes, and a later removal can leave a floor for it too. */
+  private boolean hasFloor(Entry member, long lastSequence) {
+    return diff.getNewEntries().stream()
+        .filter(entry -> entry.isFloor() && Counters.isSameRun(entry, member))
+        .anyMatch(floor -> Counters.getLastSequence(floor) >= lastSequence);
   }
 
   /**

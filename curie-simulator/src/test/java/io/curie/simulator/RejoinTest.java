@@ -1,7 +1,6 @@
 package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
@@ -16,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sequences of several salvages, rejoins, retirements and restores. */
 final class RejoinTest extends RejoinTestBase {
@@ -182,7 +180,21 @@ final class RejoinTest extends RejoinTestBase {
   }
 
   @Test
-  @ExpectedToFail("a rejoin cannot translate the dots that another rejoin gave the same writes")
+  void incarnationThatOnlyASalvageHasBroughtCanBeRetired() {
+    var admin = new AdminCalls(cluster);
+    Map<String, String> name = Map.of("name", "site0");
+    increment(0, "counted", 100);
+    sites.awaitQuiescence();
+    Value formerActor = admin.call(0, "site.describe", name).get("local_actor");
+    Backups.Salvage salvage = backups.createSalvage(2);
+    rebuildAllSites();
+
+    backups.rejoin(2, salvage);
+
+    assertThat(admin.call(1, "site.describe", name).get("actors").asList()).contains(formerActor);
+  }
+
+  @Test
   void salvageWithARejoinMergesAfterTheEarlierSalvage() {
     increment(2, "counted", 100);
     sites.awaitQuiescence();
@@ -216,8 +228,7 @@ final class RejoinTest extends RejoinTestBase {
 
     if (isFirstMerged) {
       backups.rejoin(2, first);
-      assertThatThrownBy(() -> backups.rejoin(2, second))
-          .hasMessageContaining("from another source");
+      backups.rejoin(2, second);
     } else {
       assertThat(backups.findDivergedSites(2, first)).isEmpty();
       backups.rejoin(2, second);

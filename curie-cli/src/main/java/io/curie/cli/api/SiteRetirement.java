@@ -88,7 +88,8 @@ public record SiteRetirement(
     }
     if (actors.isEmpty() && !runningActors.isEmpty()) {
       throw new IOException(
-          "%s still hears from %s; stop that site first".formatted(reportingSite, name));
+          "%2$s has no former incarnation left to retire, and %1$s still hears from its running one; only if you mean to retire that too, stop that site first"
+              .formatted(reportingSite, name));
     }
     return new SiteRetirement(
         name, survivors, survivingActors, actors, !runningActors.isEmpty(), replicatedUntil);

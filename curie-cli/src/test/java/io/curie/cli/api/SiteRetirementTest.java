@@ -44,7 +44,7 @@ final class SiteRetirementTest {
       if (!isRebuilt) {
         assertThatIOException()
             .isThrownBy(() -> SiteRetirement.plan(sites, "north", _ -> {}))
-            .withMessageContaining("stop that site first");
+            .withMessageContainingAll("no former incarnation left", "stop that site first");
         return;
       }
       var retirement = SiteRetirement.plan(sites, "north", _ -> {});

@@ -36,6 +36,7 @@ import java.util.List;
  * @param matchedActors the actors of the sites that this leader has found to hold no lost local
  *     branch
  * @param unfenceableActors the actors whose sealed deltas are about to be merged from the disk
+ * @param epochlessActors the unretired actors whose deltas only a rejoin has brought
  * @param peerMatches the unadmitted epochs that are known to have the same deltas in another site
  * @param catalogChanges the unadmitted epochs within {@code admissibleEpochs} that change the
  *     system table
@@ -60,6 +61,7 @@ public record PartitionProgress(
     List<@Signed Integer> divergedActors,
     List<@Signed Integer> matchedActors,
     List<@Signed Integer> unfenceableActors,
+    List<@Signed Integer> epochlessActors,
     List<PeerMatch> peerMatches,
     List<OriginEpoch> catalogChanges) {
 

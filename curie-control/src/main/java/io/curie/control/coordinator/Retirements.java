@@ -152,6 +152,7 @@ final class Retirements {
         .map(SiteLink::findLastUpdate)
         .filter(Objects::nonNull)
         .forEach(update -> actors.add(update.actor()));
+    progress.listCurrent().forEach(report -> actors.addAll(report.epochlessActors()));
     actors.removeIf(actor -> Actor.getSite(actor) != site);
     actors.removeAll(state.getLayout().endedActors().retired());
     return Value.from(

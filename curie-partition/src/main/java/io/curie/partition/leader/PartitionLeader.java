@@ -496,6 +496,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
         branchMatcher.listDivergedActors(),
         branchMatcher.listMatchedActors(),
         streams.listUnfenceableActors(),
+        streams.listEpochlessActors(latestEpoch),
         streams.listPeerMatches(latestEpoch.vector()),
         group.getId() == Partitioner.SYSTEM_PARTITION
             ? catalogChanges.listChanges(latestEpoch.vector(), admissibleEpochs)

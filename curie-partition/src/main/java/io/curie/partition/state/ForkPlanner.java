@@ -1,8 +1,10 @@
 package io.curie.partition.state;
 
 import io.curie.crdt.Actor;
+import io.curie.crdt.Dot;
 import io.curie.crdt.Fork;
 import io.curie.crdt.ForkRange;
+import io.curie.crdt.ForkedRuns;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
@@ -20,12 +22,24 @@ final class ForkPlanner {
   private final List<Fork> forks = new ArrayList<>();
   private final Map<Integer, SalvageMerge.SalvageActor> salvageActors = new TreeMap<>();
   private final List<ForkRange> forkRanges = new ArrayList<>();
+  private final List<Fork> undoneRejoins = new ArrayList<>();
+  private final List<Dot> retryForks = new ArrayList<>();
+  private final boolean mayDropSuperseded;
   private VersionVector renamed;
 
   /** Whether an earlier rejoin brought the deltas that replaced the salvage's uncommitted ones. */
   private boolean isSuperseded;
 
   ForkPlanner(List<Integer> finalActors, PartitionMetadata salvaged, PartitionMetadata current) {
+    this(finalActors, salvaged, current, /* mayDropSuperseded= */ true);
+  }
+
+  private ForkPlanner(
+      List<Integer> finalActors,
+      PartitionMetadata salvaged,
+      PartitionMetadata current,
+      boolean mayDropSuperseded) {
+    this.mayDropSuperseded = mayDropSuperseded;
     this.finalActors = finalActors;
     this.salvaged = salvaged;
     this.current = current;
@@ -45,16 +59,18 @@ final class ForkPlanner {
               ? Math.min(sharedSequence, history.findLastCommonSequence(current.getHistory(actor)))
               : addForkRange(actor, sharedSequence, records).lastCommonSequence();
       if (holdsRejoin(salvaged, actor)) {
-        // That rejoin has fixed the names of all the actor's dots.
-        checkSameRejoin(
-            actor, /* isSameBranch= */ !isForkKnown || commonSequence == sharedSequence);
+        // That rejoin has fixed the names of the actor's dots, unless the cluster has others.
+        if ((isForkKnown && commonSequence < sharedSequence) || hasOtherNames(actor)) {
+          translateRejoins(actor);
+        }
       } else if (actor == siteActor
           && commonSequence >= committedSequence
           && commonSequence < sharedSequence) {
         replacedSuffix = new ReplacedSuffix(actor, commonSequence, salvaged.getRemovals());
         renamed = replacedSuffix.removeFrom(renamed);
       } else if (finalActors.contains(actor)) {
-        addForks(actor, commonSequence, actor == siteActor ? committedSequence : Long.MAX_VALUE);
+        addForks(
+            actor, actor, commonSequence, actor == siteActor ? committedSequence : Long.MAX_VALUE);
       } else if (!isForkKnown) {
         renamed = renamed.with(actor, commonSequence);
       } else if (commonSequence < sharedSequence) {
@@ -73,6 +89,8 @@ final class ForkPlanner {
         new SalvageMerge(
             forks,
             forkRanges,
+            undoneRejoins,
+            retryForks,
             salvageActors,
             renamed,
             salvaged.getPrunedFloors(),
@@ -83,7 +101,12 @@ final class ForkPlanner {
             current.getCommits().selectExistingDots(salvaged.getCommits(), mergedSequences),
             current);
     if (isSuperseded && merge.hasChanges()) {
-      throw createReplacedWritesError(siteActor);
+      // The records of the other changes may depend on the superseded writes.
+      return new ForkPlanner(finalActors, salvaged, current, /* mayDropSuperseded= */ false)
+          .planMerge(siteActor, committedSequence, records);
+    }
+    if (!undoneRejoins.isEmpty() && merge.mayRemoveExistingEntries()) {
+      throw createTranslationError(undoneRejoins.getFirst().actor());
     }
     return merge;
   }
@@ -92,19 +115,86 @@ final class ForkPlanner {
     return Actor.streamSalvageActors(actor).anyMatch(target -> copy.getSequences().get(target) > 0);
   }
 
-  /** Throws if the cluster has given a write of {@code actor} another dot than the salvage has. */
-  private void checkSameRejoin(int actor, boolean isSameBranch) {
+  /**
+   * Returns whether the cluster has given a write of {@code actor} another dot than the salvage.
+   */
+  private boolean hasOtherNames(int actor) {
     long forkSequence = salvaged.getSequences().get(actor);
     long currentSequence = current.getSequences().get(actor);
-    if (!isSameBranch
-        || currentSequence > forkSequence
+    return currentSequence > forkSequence
         || (currentSequence < forkSequence && holdsRejoin(current, actor))
-        || Actor.streamSalvageActors(actor).anyMatch(target -> hasOtherDeltas(actor, target))) {
+        || Actor.streamSalvageActors(actor).anyMatch(target -> hasOtherDeltas(actor, target))
+        || hasOtherTargets(actor);
+  }
+
+  /**
+   * Returns whether the cluster's rejoins gave a salvage actor deltas that a later one has here.
+   */
+  private boolean hasOtherTargets(int actor) {
+    boolean isClusterAhead = false;
+    boolean isSalvageAhead = false;
+    for (int target : Actor.streamSalvageActors(actor).toArray()) {
+      long salvagedSequence = salvaged.getSequences().get(target);
+      long currentSequence = current.getSequences().get(target);
+      if ((isClusterAhead && salvagedSequence > 0) || (isSalvageAhead && currentSequence > 0)) {
+        return true;
+      }
+      isClusterAhead |= currentSequence > salvagedSequence;
+      isSalvageAhead |= salvagedSequence > currentSequence;
+    }
+    return false;
+  }
+
+  /**
+   * Gives the writes that the salvage's rejoins have renamed back to {@code actor}, and then forks
+   * them as those of any salvage. That needs them to form one branch.
+   */
+  private void translateRejoins(int actor) {
+    if (!finalActors.contains(actor)) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
-          "the salvage holds a rejoin of incarnation %x, whose writes the cluster has from another source"
+          "the salvage holds a rejoin of incarnation %x, which a backup has restored; retire that first with `curie site retire`"
               .formatted(actor));
     }
+    int dotActor = actor;
+    for (int target :
+        Actor.streamSalvageActors(actor).filter(each -> renamed.get(each) > 0).toArray()) {
+      var rejoin = new Fork(actor, renamed.get(actor), target);
+      BranchHistory history = salvaged.getHistory(actor, target);
+      if (renamed.get(target) <= rejoin.lastCommonSequence()
+          || findCommonEnd(history, salvaged.getHistory(actor, dotActor))
+              < rejoin.lastCommonSequence()) {
+        throw createTranslationError(actor);
+      }
+      undoneRejoins.add(rejoin);
+      addFork(ForkedRuns.invert(rejoin));
+      dotActor = target;
+    }
+    long sharedSequence = Math.min(renamed.get(actor), current.getSequences().get(actor));
+    long commonSequence =
+        findCommonEnd(salvaged.getHistory(actor, dotActor), current.getHistory(actor));
+    long committedSequence = salvaged.getCommittedSequence(actor, dotActor);
+    if (commonSequence < 0) {
+      throw createTranslationError(actor);
+    }
+    if (commonSequence >= committedSequence && commonSequence < sharedSequence) {
+      retryForks.add(new Dot(actor, commonSequence));
+    }
+    addForks(actor, dotActor, Math.min(sharedSequence, commonSequence), committedSequence);
+  }
+
+  /** Returns the last delta that the histories share, or -1 if release 0.1.0 did not keep that. */
+  private static long findCommonEnd(BranchHistory rejoined, BranchHistory other) {
+    return !rejoined.branches().isEmpty() && rejoined.reachesFork(other)
+        ? rejoined.findLastCommonSequence(other)
+        : -1;
+  }
+
+  private static CurieException createTranslationError(int actor) {
+    return new CurieException(
+        ErrorCode.PRECONDITION_FAILED,
+        "the salvage holds a rejoin of the rolled-back or diverged incarnation %x, whose writes the cluster has from another source"
+            .formatted(actor));
   }
 
   private boolean hasOtherDeltas(int actor, int target) {
@@ -142,24 +232,27 @@ final class ForkPlanner {
 
   /**
    * Gives each delta after {@code commonSequence} the dot that an earlier rejoin did, or a new one.
+   * The salvage has the history of those deltas under {@code dotActor}.
    */
-  private void addForks(int actor, long commonSequence, long committedSequence) {
-    long lastSequence = salvaged.getSequences().get(actor);
+  private void addForks(int actor, int dotActor, long commonSequence, long committedSequence) {
+    long lastSequence = renamed.get(actor);
     var fork = new Fork(actor, commonSequence, Actor.getSalvageActor(actor));
     while (fork.lastCommonSequence() < lastSequence) {
       int target = fork.newActor();
       long sharedSequence = Math.min(lastSequence, current.getSequences().get(target));
-      long matchedSequence = Math.min(sharedSequence, findLastCommonSequence(actor, target));
-      if (matchedSequence == sharedSequence && !finalActors.contains(target)) {
+      long matchedSequence =
+          Math.min(sharedSequence, findLastCommonSequence(actor, dotActor, target));
+      if (matchedSequence == sharedSequence && !hasEnded(actor, target)) {
         break;
       }
       if (matchedSequence < sharedSequence && matchedSequence >= fork.lastCommonSequence()) {
-        if (matchedSequence >= committedSequence) {
+        if (matchedSequence >= committedSequence && mayDropSuperseded) {
           isSuperseded = true;
           lastSequence = matchedSequence;
           renamed = renamed.with(fork.actor(), matchedSequence);
-        } else if (matchedSequence >= current.getCommittedSequence(actor, target)) {
-          throw createReplacedWritesError(actor);
+        } else if (matchedSequence
+            >= Math.min(committedSequence, current.getCommittedSequence(actor, target))) {
+          retryForks.add(new Dot(target, matchedSequence));
         }
       }
       int nextTarget = Actor.getNextSalvageActor(target);
@@ -171,27 +264,29 @@ final class ForkPlanner {
       }
     }
     addFork(fork);
-    salvageActors.put(actor, new SalvageMerge.SalvageActor(fork.newActor(), committedSequence));
+    salvageActors.put(
+        actor, new SalvageMerge.SalvageActor(fork.newActor(), committedSequence, dotActor));
+  }
+
+  /** A salvage may have brought {@code target} and its successor, which no site has fenced then. */
+  private boolean hasEnded(int actor, int target) {
+    return finalActors.contains(target)
+        || Actor.streamSalvageActors(actor)
+            .dropWhile(each -> each != target)
+            .skip(1)
+            .anyMatch(later -> current.getSequences().get(later) > 0);
   }
 
   /** A rejoin by release 0.1.0 stored no history, and counts as the same branch. */
-  private long findLastCommonSequence(int actor, int salvageActor) {
+  private long findLastCommonSequence(int actor, int dotActor, int salvageActor) {
     BranchHistory earlier = current.getSalvagedHistory(actor, salvageActor);
     return earlier.branches().isEmpty()
         ? Long.MAX_VALUE
-        : salvaged.getHistory(actor).findLastCommonSequence(earlier);
+        : salvaged.getHistory(actor, dotActor).findLastCommonSequence(earlier);
   }
 
   private void addFork(Fork fork) {
     forks.add(fork);
     renamed = fork.rename(renamed);
-  }
-
-  /** A client may have retried a replaced write, so merging both suffixes could apply it twice. */
-  private static CurieException createReplacedWritesError(int actor) {
-    return new CurieException(
-        ErrorCode.PRECONDITION_FAILED,
-        "this salvage and an earlier one differ in uncommitted writes of incarnation %x"
-            .formatted(actor));
   }
 }

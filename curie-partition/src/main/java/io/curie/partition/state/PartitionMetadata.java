@@ -149,6 +149,13 @@ public final class PartitionMetadata {
             .build());
   }
 
+  /** Returns the part of {@link #getHistory(int, int)} that the record {@code page} holds. */
+  static BranchHistory readPage(CrdtRecord page, int actor, int dotActor) {
+    return dotActor == actor
+        ? BranchHistory.fromRecord(page)
+        : new BranchHistory(getSalvagedField(actor, dotActor).readList(page));
+  }
+
   private static InternalRecords<BranchHistory.Branch> getSalvagedField(
       int actor, int salvageActor) {
     return BranchHistory.RECORDS.withField(

@@ -25,6 +25,7 @@ public record RejoinPlan(VersionVector vector, List<Integer> retiredActors) {
     for (SalvageMerge merge : merges) {
       merge.forks().stream()
           .map(Fork::newActor)
+          .filter(Actor::isSalvageActor)
           .filter(newActor -> merge.salvagedSequences().get(newActor) > 0)
           .forEach(retired::add);
     }

@@ -1,11 +1,13 @@
 package io.curie.partition.state;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Fork;
 import io.curie.crdt.ForkRange;
+import io.curie.crdt.ForkedRuns;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.PrunedRemovals;
@@ -23,10 +25,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +44,10 @@ import org.jspecify.annotations.Nullable;
  * forks from it as from the incarnation, and the rest goes to the next salvage actor.
  *
  * @param forkRanges the forks that only the records bound
+ * @param undoneRejoins the salvage's own rejoins, whose dots differ from the cluster's; {@code
+ *     forks} has their inverses
+ * @param retryForks after each of these dots, the cluster has writes that replaced the salvage's
+ *     uncommitted ones, or the reverse. A client may have retried one as the other.
  * @param salvageActors by incarnation, the salvage actor that gets its last writes
  * @param salvagedSequences the causal context of the salvaged records, already renamed
  * @param salvagedFloors by run id, the floors that the salvaged site has pruned
@@ -50,6 +61,8 @@ import org.jspecify.annotations.Nullable;
 public record SalvageMerge(
     List<Fork> forks,
     List<ForkRange> forkRanges,
+    List<Fork> undoneRejoins,
+    List<Dot> retryForks,
     Map<Integer, SalvageActor> salvageActors,
     VersionVector salvagedSequences,
     Map<Long, PrunedFloor> salvagedFloors,
@@ -59,8 +72,11 @@ public record SalvageMerge(
     @Nullable DroppedCommits droppedFromSalvage,
     @Nullable DroppedCommits droppedFromCluster,
     PartitionMetadata current) {
-  /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
-  public record SalvageActor(int actor, long committedSequence) {}
+  /**
+   * The deltas of {@code actor} after {@code committedSequence} may have been replaced. The salvage
+   * has their history under {@code dotActor}.
+   */
+  public record SalvageActor(int actor, long committedSequence, int dotActor) {}
 
   /**
    * The result for one key.
@@ -119,7 +135,7 @@ public record SalvageMerge(
         : salvagedSequences.max(current.getSequences());
   }
 
-  private boolean mayRemoveExistingEntries() {
+  boolean mayRemoveExistingEntries() {
     return droppedFromSalvage != null || droppedFromCluster != null;
   }
 
@@ -158,17 +174,26 @@ public record SalvageMerge(
    * Writes the row of each key that the salvage changes, and returns the keys whose result may be
    * inexact.
    */
-  public <E extends Exception> List<RecordKey> writeRows(RecordSource<E> records, RowSink<E> sink)
+  public <E extends Exception> List<RecordKey> writeRows(RecordSource<E> source, RowSink<E> sink)
       throws E {
     if (!hasChanges()) {
       return List.of();
     }
-    List<RecordKey> inexactKeys = new ArrayList<>();
+    Set<RecordKey> inexactKeys = new TreeSet<>();
+    RecordSource<E> records = splitDroppedRuns(undoRejoins(source, inexactKeys::add));
     List<PrunedFloor> bases = new ArrayList<>();
     records.forEachKey(
-        (_, salvaged, existing) ->
+        (key, salvaged, existing) -> {
+          bases.addAll(Fork.listRemovedBases(forks, salvaged, existing, current.getPrunedFloors()));
+          // These replace the salvage's archive, which has other names and amounts.
+          Row row = undoneRejoins.isEmpty() ? null : createRow(key, salvaged, existing).row();
+          if (row != null) {
+            CrdtRecord joined =
+                existing.join(current.getSequences(), row.diff(), salvagedSequences);
             bases.addAll(
-                Fork.listRemovedBases(forks, salvaged, existing, current.getPrunedFloors())));
+                joined.isErased() ? List.of() : ForkedRuns.listRemovedRuns(existing, joined));
+          }
+        });
     Deque<Row> archiveRows = new ArrayDeque<>(createArchiveRows(bases));
     records.forEachKey(
         (key, salvaged, existing) -> {
@@ -176,8 +201,7 @@ public record SalvageMerge(
             sink.addRow(archiveRows.removeFirst());
           }
           MergedRow merged = createRow(key, salvaged, existing);
-          if (Fork.dropsIncrements(
-                  forks, salvaged, existing, current.getSequences(), current.getPrunedFloors())
+          if (dropsIncrements(salvaged, existing)
               || dependsOnUnknownFork(key, salvaged, existing)
               || !merged.isExact()) {
             inexactKeys.add(key);
@@ -189,7 +213,70 @@ public record SalvageMerge(
     for (Row row : archiveRows) {
       sink.addRow(row);
     }
-    return inexactKeys;
+    return List.copyOf(inexactKeys);
+  }
+
+  /** Omits the records that cannot be translated, and gives their keys to {@code onOmitted}. */
+  private <E extends Exception> RecordSource<E> undoRejoins(
+      RecordSource<E> records, Consumer<RecordKey> onOmitted) {
+    if (undoneRejoins.isEmpty()) {
+      return records;
+    }
+    return visitor ->
+        records.forEachKey(
+            (key, salvaged, existing) -> {
+              CrdtRecord translated =
+                  ForkedRuns.undoRejoins(undoneRejoins, salvaged, salvagedFloors);
+              if (translated == null || needsArchivedAmount(existing)) {
+                onOmitted.accept(key);
+              } else if (!FloorArchive.RECORDS.contains(key)) {
+                visitor.visit(key, translated, existing);
+              }
+            });
+  }
+
+  /** Returns whether the salvage has pruned a run that {@code existing} has continued. */
+  private boolean needsArchivedAmount(CrdtRecord existing) {
+    return ForkedRuns.listRunIds(undoneRejoins, existing, salvagedSequences).stream()
+        .anyMatch(salvagedFloors::containsKey);
+  }
+
+  /** Splits the runs whose sums at the forks only the salvage's history rows can tell. */
+  private <E extends Exception> RecordSource<E> splitDroppedRuns(RecordSource<E> records) throws E {
+    Map<RecordKey, List<ForkedRuns.Split>> splitsByKey = new HashMap<>();
+    records.forEachKey(
+        (key, salvaged, existing) -> {
+          if (dropsIncrements(salvaged, existing)) {
+            splitsByKey.put(key, new ArrayList<>());
+          }
+        });
+    if (splitsByKey.isEmpty() || !forkRanges.isEmpty()) {
+      return records;
+    }
+    records.forEachKey(
+        (key, salvaged, _) -> {
+          List<ForkedRuns.Split> splits = splitsByKey.get(HistoryRows.getRecordKey(key));
+          if (splits != null && HistoryRows.isRowKey(key) && !salvaged.isEmpty()) {
+            splits.addAll(ForkedRuns.listSplits(forks, salvaged));
+          }
+        });
+    return visitor ->
+        records.forEachKey(
+            (key, salvaged, existing) -> {
+              List<ForkedRuns.Split> splits = splitsByKey.getOrDefault(key, List.of());
+              visitor.visit(
+                  key,
+                  splits.isEmpty()
+                      ? salvaged
+                      : ForkedRuns.splitRuns(
+                          forks, salvaged, existing, current.getPrunedFloors(), splits),
+                  existing);
+            });
+  }
+
+  private boolean dropsIncrements(CrdtRecord salvaged, CrdtRecord existing) {
+    return ForkedRuns.dropsIncrements(
+        forks, salvaged, existing, current.getSequences(), current.getPrunedFloors());
   }
 
   /**
@@ -219,7 +306,10 @@ public record SalvageMerge(
     if (target != null) {
       return new MergedRow(createHistoryRow(target, key, salvaged, existing), true);
     }
-    if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
+    // An earlier rejoin has written its archive under a dot that this salvage may cover.
+    if (SalvagedRemovals.RECORDS.contains(key)
+        || (FloorArchive.RECORDS.contains(key) && salvaged.isEmpty())
+        || isObsolete(salvaged)) {
       return new MergedRow(null, true);
     }
     CrdtRecord kept = salvaged;
@@ -231,12 +321,26 @@ public record SalvageMerge(
       // Such a row never changes, and a salvage that lacks it has not removed it.
       return new MergedRow(existing.isEmpty() && !kept.isEmpty() ? new Row(key, diff) : null, true);
     }
+    boolean isExact = true;
+    for (Dot fork : retryForks) {
+      if (existing.getFrontier().get(fork.actor()) > fork.sequence()
+          && hasNewWrite(kept, Actor.getSite(fork.actor()))) {
+        diff = ForkedRuns.removeRetries(diff, existing, fork, current.getSequences());
+        isExact = false;
+      }
+    }
     Dot newDot = findAnyNewDot();
     if (newDot != null) {
+      Set<Long> renamedRunIds =
+          undoneRejoins.isEmpty()
+              ? Set.of()
+              : ForkedRuns.listRunIds(undoneRejoins, existing, VersionVector.EMPTY);
       diff =
           new PrunedRemovals(diff, existing, newDot)
               .restoreEntries(
-                  salvagedFloors,
+                  renamedRunIds.stream().anyMatch(salvagedFloors::containsKey)
+                      ? Maps.filterKeys(salvagedFloors, id -> !renamedRunIds.contains(id))
+                      : salvagedFloors,
                   salvagedSequences,
                   this::isNewDotOfClosedActor,
                   this::isClosedInSalvage,
@@ -249,7 +353,6 @@ public record SalvageMerge(
     if (droppedFromCluster != null) {
       joined = Fork.removeEntries(joined, droppedFromCluster::containsDot);
     }
-    boolean isExact = true;
     Predicate<Dot> isNew = dot -> !dot.isCoveredBy(current.getSequences());
     if (droppedFromCluster != null && newDot != null) {
       for (RepeatedEntries commit : droppedFromCluster.commits()) {
@@ -278,6 +381,18 @@ public record SalvageMerge(
     return new MergedRow(joined.equals(existing) ? null : new Row(key, diff), isExact);
   }
 
+  private boolean hasNewWrite(CrdtRecord salvaged, int site) {
+    VersionVector renamed = salvaged.getFrontier();
+    for (Fork fork : forks) {
+      renamed = fork.rename(renamed);
+    }
+    VersionVector frontier = renamed;
+    return IntStream.range(0, frontier.size())
+        .map(frontier::getActor)
+        .filter(actor -> Actor.getSite(actor) == site)
+        .anyMatch(actor -> frontier.get(actor) > current.getSequences().get(actor));
+  }
+
   /** Stores the salvaged history beside the one of the dots that its actor keeps. */
   private @Nullable Row createHistoryRow(
       SalvageActor target, RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
@@ -288,7 +403,10 @@ public record SalvageMerge(
             key,
             existing,
             PartitionMetadata.createSalvagedPage(
-                BranchHistory.getActor(key), target, BranchHistory.fromRecord(salvaged)),
+                BranchHistory.getActor(key),
+                target,
+                PartitionMetadata.readPage(
+                    salvaged, BranchHistory.getActor(key), target.dotActor())),
             dot);
   }
 
@@ -313,6 +431,7 @@ public record SalvageMerge(
 
   private @Nullable Dot findAnyNewDot() {
     return forks.stream()
+        .filter(fork -> Actor.isSalvageActor(fork.newActor()))
         .map(fork -> findNewDot(fork.newActor()))
         .filter(Objects::nonNull)
         .findFirst()

@@ -192,6 +192,19 @@ public final class StreamExchange {
     return collect(receiver -> receiver.pollAdmissibleEpoch(latest, links));
   }
 
+  /** Returns {@link PartitionProgress#epochlessActors}. */
+  public List<Integer> listEpochlessActors(Epoch latest) {
+    List<Integer> actors = new ArrayList<>();
+    VersionVector sequences = deltas.getAppliedSequences();
+    for (int index = 0; index < sequences.size(); index++) {
+      int actor = sequences.getActor(index);
+      if (latest.vector().get(actor) == 0 && !latest.closedActors().contains(actor)) {
+        actors.add(actor);
+      }
+    }
+    return actors;
+  }
+
   /** Returns {@link PartitionProgress#unfenceableActors}. */
   public List<Integer> listUnfenceableActors() {
     List<Integer> actors = new ArrayList<>();

@@ -2,23 +2,28 @@ package io.curie.partition.state;
 
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Actor;
+import io.curie.crdt.Author;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RecordedWrite;
 import io.curie.crdt.RemovedEntries;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.records.HistoryRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +34,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SalvageMergeTest {
   private static final int SALVAGED_ACTOR = Actor.create(0, new Random(0));
@@ -138,7 +144,7 @@ final class SalvageMergeTest {
   }
 
   @Test
-  void salvageThatReplacedTheUncommittedWritesOfAnEarlierOneIsRefused() {
+  void salvageThatReplacedUncommittedWritesCountsNoRetryTwice() {
     var cluster = new PartitionCopy();
     var deposed = new PartitionCopy();
     var successor = new PartitionCopy();
@@ -147,14 +153,173 @@ final class SalvageMergeTest {
     deposed.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
     successor.startBranch(SALVAGED_ACTOR, 2);
     successor.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+    successor.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("visits", 3).set("lab", "A"));
+    successor.update(SALVAGED_ACTOR, SUFFIX_KEY, builder().increment("count", 7));
 
     cluster.rejoin(deposed, /* committedSequence= */ 1);
-    assertThatThrownBy(() -> cluster.rejoin(successor, 3)).hasMessageContaining("uncommitted");
+    assertThat(cluster.rejoin(successor, 5)).containsExactly(SHARED_KEY);
+    assertThat(cluster.rejoin(successor, 5)).isEmpty();
+    assertThat(cluster.read(SHARED_KEY).fields())
+        .isEqualTo(Value.from(Map.of("count", 20, "visits", 3, "lab", "A")));
+    assertThat(cluster.read(SUFFIX_KEY).fields().get("count")).isEqualTo(Value.of(7));
 
     var otherCluster = new PartitionCopy();
-    otherCluster.rejoin(successor, /* committedSequence= */ 3);
+    otherCluster.rejoin(successor, /* committedSequence= */ 5);
     otherCluster.rejoin(deposed, /* committedSequence= */ 1);
     assertThat(otherCluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(20));
+  }
+
+  @Test
+  void supersededSalvageBringsTheWritesOfAnotherSite() {
+    var cluster = new PartitionCopy();
+    var deposed = new PartitionCopy();
+    var successor = new PartitionCopy();
+    deposed.startBranch(SALVAGED_ACTOR, 1);
+    deposed.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 100));
+    successor.join(deposed);
+    deposed.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+    deposed.startBranch(SECOND_DEAD_ACTOR, 3);
+    deposed.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().increment("count", 3));
+    successor.startBranch(SALVAGED_ACTOR, 2);
+    successor.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+    cluster.rejoin(successor, /* committedSequence= */ 4);
+
+    assertThat(cluster.rejoin(deposed, /* committedSequence= */ 2)).containsExactly(SHARED_KEY);
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(123));
+  }
+
+  /** The cluster has replicated a random part of the increments before the nodes diverged. */
+  @ParameterizedTest(name = "hasHistory={0}")
+  @ValueSource(booleans = {false, true})
+  void counterOfDivergedNodesIsAddedUpFromItsHistoryOrListed(boolean hasHistory) {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      var cluster = new PartitionCopy();
+      List<PartitionCopy> sides = List.of(new PartitionCopy(), new PartitionCopy());
+      sides.forEach(side -> side.hasHistory = hasHistory);
+      PartitionCopy first = sides.getFirst();
+      first.startBranch(SALVAGED_ACTOR, 1);
+      int[] sums = new int[3];
+      for (int step = 0; step < 10; step++) {
+        if (step == 3) {
+          sides.getLast().join(first);
+          sides.getLast().startBranch(SALVAGED_ACTOR, 2);
+        }
+        int index = step < 3 ? 0 : random.nextInt(2);
+        PartitionCopy side = sides.get(index);
+        side.timestampMillis = step;
+        if (index == 1 && random.nextInt(5) == 0) {
+          side.update(SALVAGED_ACTOR, SHARED_KEY, builder().unset("count").set("step", step));
+          sums[1] = 0;
+          sums[2] = 0;
+        }
+        side.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 1 << step));
+        sums[step < 3 ? 2 : index] += 1 << step;
+        if (index == 0 && random.nextInt(4) == 0) {
+          cluster.join(first);
+        }
+      }
+
+      List<RecordKey> listedKeys = new ArrayList<>(cluster.rejoin(first, Long.MAX_VALUE));
+      listedKeys.addAll(cluster.rejoin(sides.getLast(), Long.MAX_VALUE));
+
+      if (hasHistory || listedKeys.isEmpty()) {
+        assertThat(listedKeys).as("seed=%d", seed).isEmpty();
+        assertThat(cluster.read(SHARED_KEY).fields().get("count"))
+            .as("seed=%d", seed)
+            .isEqualTo(Value.of(Arrays.stream(sums).sum()));
+      }
+    }
+  }
+
+  /** Two clusters rejoin salvages of one incarnation, write, and are then merged by a rejoin. */
+  @ParameterizedTest(name = "hasForms={0}")
+  @ValueSource(booleans = {false, true})
+  void salvageWithRejoinsGivesTheSameFieldsAsAHeal(boolean hasForms) {
+    int listedCount = 0;
+    for (int seed = 0; seed < 2000; seed++) {
+      var random = new Random(seed);
+      var lost = new PartitionCopy();
+      lost.startBranch(SALVAGED_ACTOR, 1);
+      List<PartitionCopy> images = new ArrayList<>(List.of(new PartitionCopy()));
+      for (int step = 0; step < 6; step++) {
+        writeRandomly(List.of(lost), SALVAGED_ACTOR, random, step, hasForms);
+        images.add(new PartitionCopy());
+        images.getLast().join(lost);
+      }
+      List<PartitionCopy> clusters = List.of(new PartitionCopy(), new PartitionCopy());
+      List<PartitionCopy> twins = List.of(new PartitionCopy(), new PartitionCopy());
+      for (int index = 0; index < 2; index++) {
+        int writer = index == 0 ? Actor.create(2, new Random(2)) : SECOND_DEAD_ACTOR;
+        List<PartitionCopy> copies = List.of(clusters.get(index), twins.get(index));
+        PartitionCopy replicated = images.get(random.nextInt(images.size()));
+        copies.forEach(copy -> copy.join(replicated));
+        copies.forEach(copy -> copy.startBranch(writer, writer));
+        for (int step = 6 + 5 * index; step < 11 + 5 * index; step++) {
+          if (random.nextInt(3) == 0) {
+            PartitionCopy salvage = images.get(random.nextInt(images.size()));
+            assertThat(clusters.get(index).rejoin(salvage, Long.MAX_VALUE)).isEmpty();
+            twins.get(index).join(salvage);
+          } else {
+            writeRandomly(copies, writer, random, step, hasForms);
+          }
+        }
+      }
+      PartitionCopy cluster = clusters.getFirst();
+
+      for (PartitionCopy salvage : List.of(clusters.getLast(), clusters.getLast(), lost)) {
+        if (!cluster.rejoin(salvage, Long.MAX_VALUE).isEmpty()) {
+          listedCount++;
+          break;
+        }
+        twins.getFirst().join(salvage.equals(lost) ? lost : twins.getLast());
+
+        assertThat(cluster.read(SHARED_KEY).fields())
+            .as("seed=%d", seed)
+            .isEqualTo(twins.getFirst().read(SHARED_KEY).fields());
+      }
+    }
+    assertThat(listedCount).isLessThan(hasForms ? 300 : 1);
+  }
+
+  @Test
+  @ExpectedToFail("the translation of a rejoin needs its writes to continue one branch")
+  void salvageWithTheRejoinOfAnotherBranchMergesAfterTheEarlierSalvage() {
+    var cluster = new PartitionCopy();
+    var restored = new PartitionCopy();
+    var later = new PartitionCopy();
+    later.startBranch(SALVAGED_ACTOR, 1);
+    restored.join(later);
+    later.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 100));
+    restored.startBranch(SALVAGED_ACTOR, 2);
+    restored.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+    later.rejoin(restored, Long.MAX_VALUE);
+    later.startBranch(SECOND_DEAD_ACTOR, 3);
+    later.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().increment("count", 3));
+
+    cluster.rejoin(restored, Long.MAX_VALUE);
+    cluster.rejoin(later, Long.MAX_VALUE);
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(123));
+  }
+
+  private static void writeRandomly(
+      List<PartitionCopy> copies, int actor, Random random, int step, boolean hasForms) {
+    int choice = random.nextInt(6);
+    Update.Builder update = builder().add("steps", step);
+    switch (choice) {
+      case 0 -> update.unset("count");
+      case 1 -> update.remove("steps", random.nextInt(step + 1) - 1);
+      default -> update.increment("count", 1 << step);
+    }
+    for (PartitionCopy copy : copies) {
+      copy.timestampMillis = step;
+      copy.update(actor, SHARED_KEY, update);
+      if (hasForms && choice == 2) {
+        copy.saveForm(actor, 100_000 * step + 1);
+      }
+    }
   }
 
   /** Two sites write on one side of a split, and copies of them are rejoined in any order. */
@@ -346,6 +511,7 @@ final class SalvageMergeTest {
 
     private long timestampMillis;
     private long restartSequence;
+    private boolean hasHistory;
 
     /** Starts so many branches as release 0.1.0 did that it drops all earlier ones. */
     void trimHistory(int actor) {
@@ -369,7 +535,20 @@ final class SalvageMergeTest {
     }
 
     Delta update(int actor, RecordKey key, Update.Builder update) {
-      return write(actor, key, Mutation.of(update.build()));
+      Mutation mutation = Mutation.of(update.build());
+      if (!hasHistory) {
+        return write(actor, key, mutation);
+      }
+      var recorded = new Mutation.Recorded(new Author("app", null, null), 1, mutation);
+      var dot = new Dot(actor, sequences.get(actor) + 1);
+      Delta entry =
+          getRecord(key).evaluateAll(recorded, null, dot, timestampMillis, 0, sequences).getLast();
+      Delta delta = write(actor, key, mutation);
+      records.put(
+          HistoryRows.getRowKey(key, RecordedWrite.fromDelta(entry).getId()),
+          RecordedWrite.convertToRow(entry, new RecordBuffer()));
+      sequences = sequences.with(actor, entry.getDot().sequence());
+      return delta;
     }
 
     void join(PartitionCopy source) {
@@ -420,12 +599,22 @@ final class SalvageMergeTest {
       return RecordBody.fromBytes(getRecord(key).render(null, List.of()));
     }
 
+    void saveForm(int actor, int count) {
+      Update form = builder().form(Map.of("count", count)).context(new byte[0]).build();
+      ReadContext context = getRecord(SHARED_KEY).getContext(sequences, null);
+      write(actor, SHARED_KEY, Mutation.of(form, Mutation.Protection.VALUES), context);
+    }
+
     private Delta write(int actor, RecordKey key, Mutation mutation) {
+      return write(actor, key, mutation, null);
+    }
+
+    private Delta write(int actor, RecordKey key, Mutation mutation, ReadContext context) {
       var dot = new Dot(actor, sequences.get(actor) + 1);
       CrdtRecord record = getRecord(key);
       Delta delta =
           record.evaluate(
-              mutation, null, dot, timestampMillis, restartSequence, record.getFrontier());
+              mutation, context, dot, timestampMillis, restartSequence, record.getFrontier());
       records.put(key, record.apply(delta));
       sequences = sequences.with(actor, dot.sequence());
       return delta;
