@@ -66,5 +66,5 @@ An ordinary node still halts, because the salvage would otherwise choose an olde
 - A node with an unusable shard opens no client port while one of that shard's groups lacks a majority. Before, it started empty and served the other partitions.
 - A start scans its log once before the recovery reads it; not measured.
 - Refill queries are not relayed, so a cut link inside the site delays a quarantine.
-- A store that RocksDB cannot open cannot be salvaged, nor can the rest of a partition with a corrupt block.
+- A store that RocksDB cannot open cannot be salvaged. The rest of a partition with a corrupt block is saved as an [estimate](bugs/salvage-omits-partition-of-bad-block.md).
 - The simulator has no corrupt store, so only real nodes test this: `DamagedSiteTest`, `ShardOpenerTest`, `FatalErrorTest`, and the unit tests `RefillCheckTest` and `UnreadableBlocksTest`.

@@ -32,18 +32,12 @@ None of these has been reproduced with a control, and none has a test.
 - A disk on which 480df3e4 overwrote a staged row of format version 1 cannot be repaired locally.
 - A scan, query or batch merges a key with a large pending merge on the shard's thread, and a queued large get can finish an admission's listing in one step.
 - A catch-up joins a large set on the shard's thread. On saturated cores, joining five sites' sets of 200,000 elements took 0.2 to 1.2 s each, which may cause an election.
-- `backup.check` is [not atomic](unchecked-restores.md#limits) with the restore, so a simultaneous retirement in a cut-off site shows only at the heal.
-- `DetachedWrites` counts one dot for each lost log entry, but an imported row with conflicts takes several. That can affect only the listed estimates after a log gap.
 - A logged write of format version 2 or 3 still bounds its expansion by the record's encoded size, which [can now differ](slot-tables.md) between replicas. By the code, only a restore that expands to over 16 MiB, or a write of mostly first assignments of existing counters, could replay differently.
 
 ### Backups, history and reverts
 
-- A suspended `restore-table` whose target is dropped and created again can write into the new table, whose records count as unrelated until it ends. Of two runs from one source into one table, the first to end clears `running` for both. A salvage without the catalog names no [origins](bugs/copy-marks-lack-origins.md), so its copy skips only the source's own erased keys.
-- `erasure.status` with `source` does not check that the key is erased there, so any such request starts a purge, and may expire a reused table's cursors.
-- `restore-table` refuses its source's name after a drop and a new creation, for example with indexes. A repetition clears the target's equal `field_types` first, so an interruption leaves it without them.
-- Seen twice: a `backup assist` that started as `create` ended was still waiting after 20 s. The second attempt of `backup create` has not been triggered on real nodes.
-- Seen once: `site retire` after a rejoin, which had left nothing to retire, said "stop that site first" about the live site.
-- The hidden history rows of a restore that 0.3.0 aborted stay until they expire, and [could become visible](bugs/aborted-restore-leaves-history.md) if another branch gets their dots.
+- `former_writes` is renamed only with the forks of the salvage that holds partition 0, so a later salvage that adds other partitions or writes may show a dropped table's history.
+- A rejoin may end both tokens if the salvaged site had revoked the operator's token and created another, instead of rotating it.
 - Seen twice: a table that 0.3.0 created again without a history, and that is then dropped and created with one, lists the first table's entries.
 - An unconfirmed node extends its entries' retention by a peer's whole clock error, and a fast one keeps its own time in them. `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease.
 - `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.

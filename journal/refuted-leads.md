@@ -23,3 +23,11 @@ These suspicions were examined, and are no bugs.
 - In the seeds 2542, 3716 and 5487 of `LiveValuesPropertyTest`, a `keep` with an `ETag` follows a delete that removed nothing, which is no change; see `KeepTest.deletesThatRemoveNothingFromAMarkedRecordAreNoChange`.
 - Seed 18041 of `RecordPropertyTest` lists a counter of 0 beside a register of 0, which are different values.
 - In seed 5971 of `ProtectedWritePropertyTest`, the form and the explicit edits give the same values, and the test expects the base of a run whose removed part adds up to 0.
+
+## Backups and recovery
+
+- A `backup assist` that starts as `create` ends waits for the next backup, and gives up after `--timeout`, which is 30 s.
+- `restore-table` refuses its source's name after a drop and a new creation with a clear error and no change, and the copy can precede the history and the indexes.
+- `backup.check` [cannot be atomic](unchecked-restores.md#limits) with a retirement in a cut-off site, and the heal then reports `rolled_back` or `diverged` and loses no write.
+- `DetachedWrites` counts one dot for each lost entry, which affects only estimates, and the manual says that those may keep a removed value or decide a condition differently.
+- An erasure stays `purging` after a salvage and a wipe until the rejoin or a retirement, as the [manual](../docs/erasure.md) says.

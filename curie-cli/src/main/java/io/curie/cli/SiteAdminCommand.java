@@ -183,7 +183,7 @@ final class SiteAdminCommand {
         printResult(manifest.id());
         if (manifest.holdsEstimates()) {
           printRemark(
-              "%d partitions have lost log entries, and %s estimates the %d records that were written after them. If another disk survives, restart all nodes together, and salvage into a new directory."
+              "%d partitions have lost log entries or have a corrupt block, and %s estimates %d of their records. If another disk survives, restart all nodes together, and salvage into a new directory."
                   .formatted(manifest.files().size(), manifest.id(), manifest.countRows()));
           continue;
         }

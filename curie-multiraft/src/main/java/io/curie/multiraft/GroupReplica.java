@@ -261,7 +261,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         committedSequence,
         raft.hasLostState(),
         peers.lineageExchange.listDivergedNodes(),
-        log.state.listLineages(getLatestMembership().getMembers()));
+        log.state.listLineages(getLatestMembership().getMembers()),
+        /* hasBadBlock= */ false);
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */

@@ -12,6 +12,7 @@ import java.util.List;
  * @param divergedNodes see {@link GroupHost#listDivergedNodes}
  * @param memberLineages those of the group's members, which show a divergence also between shards
  *     that never met
+ * @param hasBadBlock whether a read of its state has failed
  */
 @Encoded
 public record StoppedReplica(
@@ -23,7 +24,8 @@ public record StoppedReplica(
     long committedSequence,
     boolean hasLostState,
     List<Integer> divergedNodes,
-    List<NodeLineage> memberLineages) {
+    List<NodeLineage> memberLineages,
+    boolean hasBadBlock) {
   /** Orders the replicas of one group as a Raft election does. */
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
@@ -37,6 +39,20 @@ public record StoppedReplica(
    */
   public boolean endsAfterStateOf(StoppedReplica other) {
     return endTerm == other.term ? endIndex > other.index : endTerm > other.term;
+  }
+
+  public StoppedReplica withBadBlock() {
+    return new StoppedReplica(
+        groupId,
+        term,
+        index,
+        endTerm,
+        endIndex,
+        committedSequence,
+        hasLostState,
+        divergedNodes,
+        memberLineages,
+        true);
   }
 
   public boolean hasDivergedFrom(int otherNode, StoppedReplica other) {

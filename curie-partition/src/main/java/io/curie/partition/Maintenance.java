@@ -46,7 +46,8 @@ public interface Maintenance {
   /**
    * Reads from a stopped replica; returns null if this shard has none with a state.
    *
-   * @param isDetached whether to read the estimates of its writes after a gap instead of its state
+   * @param isDetached whether to read the estimates of its writes after a gap instead of its state.
+   *     If a read has failed, they include all its readable records.
    */
   @Nullable BackupPage readSalvagePage(
       int partition, boolean isDetached, @Nullable RecordKey after);

@@ -28,7 +28,8 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
-import io.curie.storage.StoreException;
+import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.UnreadableFileException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -57,7 +58,6 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   private final Supplier<List<StoppedReplica>> groupStopper;
   private List<StoppedReplica> stoppedReplicas = List.of();
   private final Set<Integer> damagedPartitions = new HashSet<>();
-  private boolean isOmittingDamagedReplicas;
 
   /** Whether the present catch-up has kept {@link #isPurged} from confirming an erasure. */
   private boolean isPurgeCheckWaiting;
@@ -247,7 +247,11 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     stoppedReplicas =
         groupStopper.get().stream()
             .filter(stopped -> replicas.containsKey(stopped.groupId()))
-            .filter(stopped -> !damagedPartitions.contains(stopped.groupId()))
+            .map(
+                stopped ->
+                    damagedPartitions.contains(stopped.groupId())
+                        ? stopped.withBadBlock()
+                        : stopped)
             .toList();
     replicas.values().forEach(replica -> replica.getSalvage().finishStop());
     return stoppedReplicas;
@@ -267,14 +271,15 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     if (replica == null) {
       return null;
     }
+    if (isDetached && damagedPartitions.contains(partition)) {
+      return replica.getSalvage().readDamagedPage(after);
+    }
     try {
       return isDetached
           ? replica.getSalvage().getDetachedWrites().readPage(after)
           : replica.readSalvagePage(after);
-    } catch (StoreException e) {
-      if (!isOmittingDamagedReplicas) {
-        throw e;
-      }
+    } catch (StoreCorruptedException | UnreadableFileException _) {
+      // A stopped replica writes nothing, so the node can serve the next salvage.
       damagedPartitions.add(partition);
       return null;
     }
@@ -290,11 +295,6 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     return stoppedReplicas.stream().anyMatch(stopped -> stopped.groupId() == partition)
         ? replicas.get(partition)
         : null;
-  }
-
-  /** Makes a salvage's failed read omit its replica from later salvages, and not stop the node. */
-  public void omitDamagedReplicas() {
-    isOmittingDamagedReplicas = true;
   }
 
   @Override

@@ -3,10 +3,12 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.KeyRange;
+import io.curie.storage.ReadableKeys;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,14 @@ public final class RecordCursor implements AutoCloseable {
       Store store, int partition, @Nullable RecordKey after, int keyCount, Runnable onLoaded) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, null, after);
     store.prefetchKeys(StoreTable.RECORDS, range, keyCount, onLoaded);
+  }
+
+  /** Lists the first keys of a cursor over all tables; see {@link ReadableKeys#listKeys}. */
+  public static List<RecordKey> listReadableKeys(
+      StoreReader reader, int partition, @Nullable RecordKey after, int limit) {
+    KeyRange range = RecordKeys.getRange(new byte[0], partition, null, after);
+    return new ReadableKeys(reader, StoreTable.RECORDS)
+        .listKeys(range, limit).stream().map(key -> RecordKeys.decode(key, 0)).toList();
   }
 
   public boolean next() {

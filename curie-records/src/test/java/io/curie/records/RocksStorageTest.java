@@ -11,6 +11,8 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.storage.KeyRange;
+import io.curie.storage.ReadableKeys;
 import io.curie.storage.RocksStorage;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCorruptedException;
@@ -234,6 +236,30 @@ final class RocksStorageTest {
         assertThat(values.apply(index)).isEqualTo(Arrays.copyOf(keys.get(index), 100_000));
       }
     }
+  }
+
+  @Test
+  void readableKeysContinueAfterEachDamagedBlockOfKeys() throws IOException {
+    for (byte[] key : listKeys(0, 10_000)) {
+      byte[] value = new byte[100];
+      random.nextBytes(value);
+      store.put(StoreTable.METADATA, key, value);
+    }
+    tasks.awaitCallback(store::checkpoint);
+    store.close();
+    Path dataFile = findLargestFile();
+    byte[] bytes = Files.readAllBytes(dataFile);
+    bytes[bytes.length / 3] ^= 1;
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(dataFile, bytes);
+    openStore();
+
+    var range = new KeyRange(listKeys(0, 1).getFirst(), listKeys(10_000, 10_001).getFirst());
+    List<byte[]> keys = new ReadableKeys(store, StoreTable.METADATA).listKeys(range, 20_000);
+
+    assertThat(dataFile.toString()).endsWith(".sst");
+    assertThat(keys).hasSizeBetween(9600, 9999).isSortedAccordingTo(Arrays::compareUnsigned);
+    assertThat(keys.getLast()).isEqualTo(listKeys(9999, 10_000).getFirst());
   }
 
   @Test

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.Row;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -33,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts the nodes of a site with two shards and one record, on damaged or unreadable files. */
 @EnabledOnOs(OS.LINUX)
@@ -139,21 +140,45 @@ final class DamagedSiteTest {
   }
 
   @Test
-  void repeatedSalvageOmitsThePartitionOfACorruptBlock() throws Exception {
-    List<Integer> expectedSources = salvageWithACorruptBlock();
-
-    assertThat(expectedSources).contains(0, -1);
-    assertThat(stopForSalvage()).map(JsonNode::asInt).isEqualTo(expectedSources);
-  }
-
-  @Test
-  @ExpectedToFail("a salvage reads a replica whole or not at all")
   void repeatedSalvageEstimatesThePartitionOfACorruptBlock() throws Exception {
     int partition = salvageWithACorruptBlock().indexOf(-1);
 
     JsonNode stop = awaitResponse(0, "POST", "/v1/admin/salvage.stop", "{}");
 
     assertThat(stop.path("detached_nodes").path(0).path(partition).asInt(-1)).isZero();
+  }
+
+  @Test
+  void repeatedSalvageOmitsOnlyTheRecordOfACorruptBlock() throws Exception {
+    for (int index = 0; index < 40; index++) {
+      awaitResponse(0, "PATCH", RECORD_PATH + "-" + index, "{\"set\": {\"status\": \"open\"}}");
+    }
+    List<Integer> sources = salvageWithACorruptBlock();
+
+    assertThat(sources).contains(0, -1);
+    assertThat(stopForSalvage()).map(JsonNode::asInt).isEqualTo(sources);
+
+    List<String> keys = new ArrayList<>();
+    for (int partition = 0; partition < sources.size(); partition++) {
+      String detached = sources.get(partition) < 0 ? ", \"detached\": true" : "";
+      String body =
+          "{\"node\": 0, \"partition\": "
+              + partition
+              + detached
+              + ", \"keeps_missing_history\": true}";
+      byte[] page =
+          sendRequest(
+                  0,
+                  "POST",
+                  "/v1/admin/salvage.read",
+                  body,
+                  HttpResponse.BodyHandlers.ofByteArray())
+              .body();
+      Row.decodeAll(BackupPage.fromBytes(page).rows()).stream()
+          .filter(row -> row.key().getTable().equals("cases"))
+          .forEach(row -> keys.add(row.key().getKey()));
+    }
+    assertThat(keys).hasSize(40).doesNotContain("case-1");
   }
 
   /** Returns for each partition the node 0, or -1 if its read has failed. */
@@ -314,12 +339,18 @@ final class DamagedSiteTest {
 
   private HttpResponse<String> sendRequest(int node, String method, String path, String body)
       throws Exception {
+    return sendRequest(node, method, path, body, HttpResponse.BodyHandlers.ofString());
+  }
+
+  private <T> HttpResponse<T> sendRequest(
+      int node, String method, String path, String body, HttpResponse.BodyHandler<T> handler)
+      throws Exception {
     servers.get(node).get(60, SECONDS);
     return client.send(
         HttpRequest.newBuilder(URI.create(readConfig(node).getClientUrl() + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .header("Authorization", "Bearer " + cluster.adminToken())
             .build(),
-        HttpResponse.BodyHandlers.ofString());
+        handler);
   }
 }

@@ -228,7 +228,6 @@ public final class Shard {
    */
   public void restrictToSalvage() {
     groups.isolateReplicas();
-    replicas.omitDamagedReplicas();
   }
 
   private void dispatchMessage(Address sender, Message received) {

@@ -199,7 +199,7 @@ public final class SiteRejoin {
 
   private void addEstimatedKeys(Manifest estimate, Consumer<String> progress) throws IOException {
     progress.accept(
-        "A log of %s has lost entries. %s estimates the %d records that were written after them, which cannot be merged."
+        "A log of %s has lost entries, or a store has a bad block. %s estimates %d records, which cannot be merged."
             .formatted(estimate.site(), estimate.id(), estimate.countRows()));
     directory.forEachPartition(
         estimate,

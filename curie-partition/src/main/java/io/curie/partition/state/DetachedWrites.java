@@ -102,12 +102,14 @@ public final class DetachedWrites {
   /** Returns the written records that follow {@code after}. An absent one has an empty row. */
   public BackupPage readPage(@Nullable RecordKey after) {
     return BackupPage.readAll(
-        Maps.asMap(
-            after == null ? writtenKeys : writtenKeys.tailSet(after, false), this::estimateRecord),
-        VersionVector.EMPTY);
+        Maps.asMap(listKeys(after), this::estimateRecord), VersionVector.EMPTY);
   }
 
-  private CrdtRecord estimateRecord(RecordKey key) {
+  NavigableSet<RecordKey> listKeys(@Nullable RecordKey after) {
+    return after == null ? writtenKeys : writtenKeys.tailSet(after, false);
+  }
+
+  CrdtRecord estimateRecord(RecordKey key) {
     PartitionState state = Objects.requireNonNull(stoppedState);
     var estimate =
         new RecordEstimate(state.getRecord(key), state.getLocalActor(), state.getLocalSequence());

@@ -598,8 +598,7 @@ public final class PartitionState implements PartitionView {
     long id = listed == null ? 0 : listed.id();
     if (id != rows.getCatchUpId() && rows.getTransfer().getByteCount() > 0) {
       feed.discardPrepared();
-      // Rows of format version 1 are never joined, so they may name an erased key.
-      listener.onErasedData();
+      listener.onErasedData(); // Rows of version 1 are never joined, and may name an erased key.
     }
     rows.startTransfer(
         id, listed == null ? 0 : listed.pinId(), listed != null && listed.isFallback());

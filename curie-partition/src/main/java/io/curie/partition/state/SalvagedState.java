@@ -1,10 +1,21 @@
 package io.curie.partition.state;
 
 import io.curie.control.api.Epoch;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.protocol.Limits;
+import io.curie.records.RecordCursor;
 import io.curie.records.RecordStore;
+import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.UnreadableFileException;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica that stops for a salvage keeps beside its state, and how it completes that. */
 public final class SalvagedState {
@@ -55,6 +66,33 @@ public final class SalvagedState {
   /** Completes the state, once the whole log is applied. */
   public void finishStop() {
     removals.saveRecords(getState(), records, partition, partitionCount);
+  }
+
+  /**
+   * Returns the records after {@code after} that a state with bad blocks can still read or
+   * estimate. They must never be merged, because a missing one would count as deleted.
+   */
+  public BackupPage readDamagedPage(@Nullable RecordKey after) {
+    NavigableSet<RecordKey> writtenKeys = detachedWrites.listKeys(after);
+    int limit = BackupPage.MAX_ROW_COUNT;
+    NavigableSet<RecordKey> keys =
+        new TreeSet<>(RecordCursor.listReadableKeys(records.getStore(), partition, after, limit));
+    writtenKeys.stream().limit(limit).forEach(keys::add);
+    return BackupPage.readVisible(
+        List.copyOf(keys),
+        key -> {
+          if (key.getTable().startsWith("_") && !key.getTable().equals(Limits.SYSTEM_TABLE)) {
+            return CrdtRecord.EMPTY;
+          }
+          try {
+            return writtenKeys.contains(key)
+                ? detachedWrites.estimateRecord(key)
+                : getState().getRows().read(key);
+          } catch (StoreCorruptedException | UnreadableFileException _) {
+            return CrdtRecord.EMPTY;
+          }
+        },
+        VersionVector.EMPTY);
   }
 
   /** Returns the status of {@code attempts} and of all prepared ones, except the unknown. */

@@ -31,9 +31,10 @@ final class SalvageSources {
   }
 
   /**
-   * Returns, for each estimate to create, each partition's node with entries after a gap that no
-   * source has passed, or -1. There are several because two such logs may have different further
-   * gaps. A partition's log that ends last comes last.
+   * Returns, for each estimate to create, each partition's node with entries that no source has
+   * passed, or -1. Those follow a gap, or are in a state with a bad block. There are several
+   * because two such logs may have different further gaps. A partition's log that ends last comes
+   * last.
    */
   List<List<Integer>> listDetachedNodes() {
     List<List<Integer>> nodesByPartition =
@@ -47,11 +48,15 @@ final class SalvageSources {
         .toList();
   }
 
+  private static List<Source> selectReadable(List<Source> sources) {
+    return sources.stream().filter(source -> !source.replica().hasBadBlock()).toList();
+  }
+
   private static List<Integer> selectDetachedNodes(List<Source> sources) {
     return sources.stream()
         .filter(
             source ->
-                sources.stream()
+                selectReadable(sources).stream()
                     .allMatch(
                         other ->
                             source.replica().endsAfterStateOf(other.replica())
@@ -69,7 +74,7 @@ final class SalvageSources {
    */
   List<Map<String, ?>> describeBranches() {
     List<List<Source>> chosen =
-        sourcesByPartition.stream().map(SalvageSources::chooseSources).toList();
+        sourcesByPartition.stream().map(sources -> chooseSources(selectReadable(sources))).toList();
     int branchCount = chosen.stream().mapToInt(List::size).reduce(1, Math::max);
     return IntStream.range(0, branchCount)
         .<Map<String, ?>>mapToObj(index -> describeBranch(chosen, index))

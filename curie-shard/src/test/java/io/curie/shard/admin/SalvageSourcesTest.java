@@ -17,7 +17,20 @@ final class SalvageSourcesTest {
     assertThat(sources.listDetachedNodes()).containsExactly(List.of(2), List.of(1), List.of(0));
   }
 
+  @Test
+  void replicaWithABadBlockIsEstimatedOnlyIfNoOtherHasItsEntries() {
+    var sources = new SalvageSources(1);
+    sources.addReplica(0, createReplica(/* endTerm= */ 1, /* endIndex= */ 10).withBadBlock());
+    assertThat(sources.listSourceNodes()).containsExactly(List.of(-1));
+    assertThat(sources.listDetachedNodes()).containsExactly(List.of(0));
+
+    sources.addReplica(1, createReplica(/* endTerm= */ 1, /* endIndex= */ 10));
+
+    assertThat(sources.listSourceNodes()).containsExactly(List.of(1));
+    assertThat(sources.listDetachedNodes()).isEmpty();
+  }
+
   private static StoppedReplica createReplica(long endTerm, long endIndex) {
-    return new StoppedReplica(0, 1, 10, endTerm, endIndex, 0, true, List.of(), List.of());
+    return new StoppedReplica(0, 1, 10, endTerm, endIndex, 0, true, List.of(), List.of(), false);
   }
 }
