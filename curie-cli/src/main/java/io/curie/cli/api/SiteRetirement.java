@@ -88,7 +88,7 @@ public record SiteRetirement(
     }
     if (actors.isEmpty() && !runningActors.isEmpty()) {
       throw new IOException(
-          "%2$s has no former incarnation left to retire, and %1$s still hears from its running one; only if you mean to retire that too, stop that site first"
+          "%s still hears from %s, which has no former incarnation left to retire; only if you mean to retire the running one, stop that site first"
               .formatted(reportingSite, name));
     }
     return new SiteRetirement(
