@@ -338,8 +338,11 @@ public final class RevertPlanner {
     // with each job. Only whole writes are compared, since an object's members share a dot.
     Set<Set<Content>> contents = new HashSet<>();
     for (List<Entry> write : writes.descendingMap().values()) {
-      if (contents.add(write.stream().map(Content::of).collect(Collectors.toSet()))) {
-        additions.addAll(write);
+      // The copies of two incarnations of a site can have the same stamp.
+      Map<Content, Entry> entries = new LinkedHashMap<>();
+      write.forEach(entry -> entries.putIfAbsent(Content.of(entry), entry));
+      if (contents.add(entries.keySet())) {
+        additions.addAll(entries.values());
       }
     }
   }

@@ -4,6 +4,7 @@ import io.curie.protocol.FieldPath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -14,15 +15,29 @@ import java.util.stream.Collectors;
  * @param key their common key, or for a counter its path and kind
  */
 record Slot(byte[] key, int pathLength, List<Entry> before, List<Entry> after) {
-  /** Identifies an entry, even if a rejoin has renamed its dot. */
-  record EntryName(int site, long sequence, long timestampMillis, int ordinal) {
+  /**
+   * Identifies an entry, even if a rejoin has renamed its dot. A restored value keeps its time, so
+   * only the actor tells the copies of two incarnations apart.
+   */
+  record EntryName(int actor, long sequence, long timestampMillis, int ordinal) {
     static EntryName of(Entry entry) {
       Dot dot = entry.getDot();
       return new EntryName(
-          Actor.getSite(dot.actor()),
-          dot.sequence(),
-          entry.stamp().timestampMillis(),
-          entry.ordinal());
+          dot.actor(), dot.sequence(), entry.stamp().timestampMillis(), entry.ordinal());
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof EntryName name
+          && sequence == name.sequence
+          && timestampMillis == name.timestampMillis
+          && ordinal == name.ordinal
+          && Actor.isSameWriter(actor, name.actor);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(Actor.getSite(actor), sequence, timestampMillis, ordinal);
     }
   }
 

@@ -24,7 +24,11 @@ final class HistoryReplica {
   boolean isVersion4;
 
   HistoryReplica(int site) {
-    replica = new Replica(site);
+    this(new Replica(site));
+  }
+
+  HistoryReplica(Replica replica) {
+    this.replica = replica;
   }
 
   void update(String job, Update.Builder update) {

@@ -24,7 +24,11 @@ final class Replica {
   Mutation.@Nullable Rules rules;
 
   Replica(int site) {
-    actor = Actor.create(site, new Random(site));
+    this(site, /* incarnationSeed= */ site);
+  }
+
+  Replica(int site, long incarnationSeed) {
+    actor = Actor.create(site, new Random(incarnationSeed));
   }
 
   Delta update(Update.Builder update) {

@@ -43,6 +43,37 @@ final class RevertScenarioTest {
   }
 
   @Test
+  void restoresAValueThatTwoIncarnationsHaveRestoredWithEqualSequences() {
+    var rebuilt = new HistoryReplica(new Replica(1, /* incarnationSeed= */ 77));
+    save(east, null, builder().set("status", "open"), null);
+    for (HistoryReplica site : List.of(west, rebuilt, east)) {
+      site.converge(east);
+      save(site, JOB, builder().set("status", "wrong"), site.replica.getContext());
+      site.revert(JOB);
+      site.converge(east);
+
+      assertFields(east, Map.of("status", "open"));
+    }
+  }
+
+  @Test
+  void restoresOneCopyOfTheConcurrentRevertsOfTwoIncarnations() {
+    var rebuilt = new HistoryReplica(new Replica(1, /* incarnationSeed= */ 77));
+    save(east, null, builder().set("status", "open"), null);
+    save(east, JOB, builder().set("status", "wrong"), east.replica.getContext());
+    List.of(west, rebuilt).forEach(east::converge);
+    List.of(west, rebuilt).forEach(site -> site.revert(JOB));
+    List.of(west, rebuilt).forEach(east::converge);
+    save(east, "other", builder().set("status", "wrong"), east.replica.getContext());
+
+    east.revert("other");
+
+    assertFields(east, Map.of("status", "open"));
+    assertThat(east.read().conflicts()).isEmpty();
+    assertThat(east.planRevert("other").mutation()).isNull();
+  }
+
+  @Test
   void refusesTheWritesThatARevertAfterTheirReadWouldDefeat() {
     save(east, null, builder().set("phone", 1).increment("count", 5).add("tags", "a"), null);
     save(east, JOB, builder().set("phone", 2).increment("count", 100).add("tags", "a"), null);
