@@ -18,6 +18,7 @@ import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
+import io.curie.records.HistoryRows;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Credentials;
 import io.curie.shard.catalog.FormerWrites;
@@ -484,8 +485,11 @@ public final class SiteRejoin {
           merge.writeRows(
               records,
               row -> {
-                changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
-                restore.sendChunk(chunks.add(row));
+                // A table that only the salvage defines accepts erasures only after the merge.
+                if (!erasedKeys.contains(HistoryRows.getRecordKey(row.key()))) {
+                  changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
+                  restore.sendChunk(chunks.add(row));
+                }
               }));
     }
     restore.sendChunk(chunks.finish());

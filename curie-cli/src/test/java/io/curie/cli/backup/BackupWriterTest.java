@@ -45,6 +45,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupWriterTest {
@@ -266,6 +267,29 @@ final class BackupWriterTest {
   }
 
   @Test
+  void restoreSendsTheClosedActorsThatTheBackupHasSaved(@TempDir Path root) throws IOException {
+    Map<String, Object> response =
+        createSiteResponse(BackupPage.readAll(new TreeMap<>(), VersionVector.EMPTY));
+    response.put("closed_actors", List.of(7));
+    response.put("continues_closed_actor", true);
+    ApiClient node = startNode(response);
+    var directory = new BackupDirectory(root);
+    new BackupWriter(node, directory, _ -> {}).createBackup(BackupWriter.Mode.FULL);
+    Manifest manifest = directory.readManifest(null);
+    var restore = new SiteRestore(node, directory);
+
+    assertThatIOException()
+        .isThrownBy(() -> restore.restoreBackup(manifest, Map.of("west", node), false, _ -> {}))
+        .withMessageContaining("west has later writes");
+
+    assertThat(requests)
+        .filteredOn(request -> request.startsWith("/v1/admin/backup.check"))
+        .singleElement()
+        .asString()
+        .contains("\"closed_actors\":[7]");
+  }
+
+  @Test
   void writesAfterAGapAreSavedAndListedByTheRejoin(@TempDir Path root) throws IOException {
     RecordKey deletedKey = RecordKey.of("cases", "deleted");
     BackupPage page =
@@ -329,6 +353,39 @@ final class BackupWriterTest {
     assertThat(listRequestPaths())
         .containsSubsequence(
             "/v1/admin/site.retire", "/v1/tables/cases", "/v1/tables/cases/records/erased/erase");
+  }
+
+  @ParameterizedTest(name = "erasedKey={0}")
+  @CsvSource({"counted, 0", "other, 1"})
+  void rejoinMergesNoRecordThatItCanEraseOnlyAfterward(
+      String erasedKey, long expectedCount, @TempDir Path root) throws IOException {
+    Map<String, Object> response = createSiteResponse(createCounterPage(/* sequence= */ 200));
+    response.put("source_nodes", List.of(0));
+    response.put("committed_sequences", List.of(Long.MAX_VALUE));
+    response.put("fenced_actors", List.of(2));
+    onChunk = () -> response.putAll(Map.of("state", "done", "id", 1));
+    ApiClient node = startNode(response);
+    var directory = new BackupDirectory(root);
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+    CrdtRecord erased =
+        CrdtRecord.EMPTY.apply(
+            CrdtRecord.EMPTY.evaluate(new Mutation.Erase(), null, new Dot(2, 300), 0));
+    response.putAll(
+        createSiteResponse(
+            BackupPage.readAll(
+                new TreeMap<>(Map.of(RecordKey.of("cases", erasedKey), erased)),
+                VersionVector.EMPTY)));
+    response.putAll(Map.of("source_nodes", List.of(-1), "detached_nodes", List.of(List.of(0))));
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+    response.putAll(createSiteResponse(createCounterPage(/* sequence= */ 1)));
+    hasTable.set(false);
+
+    long changedCount = new SiteRejoin(node, directory, /* isForced= */ true).run(_ -> {});
+
+    assertThat(changedCount).isEqualTo(expectedCount);
+    assertThat(listRequestPaths())
+        .containsSubsequence(
+            "/v1/tables/cases", "/v1/tables/cases/records/" + erasedKey + "/erase");
   }
 
   @Test
