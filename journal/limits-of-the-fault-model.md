@@ -51,7 +51,10 @@ with no postings for queries; see [the options](bugs/full-disks-stop-reads.md). 
 ## A site says `purged` before a concurrent write arrives
 
 **Argument.** During a split, a site has the same inputs whether or not another one accepts a write to the erased key. It could only withhold `purged` until all sites have answered, and that is what `curie erase` does.
-A site's own state describes its own files at that time, and the arrival starts another purge. This argument has had no independent check yet.
+A site's own state describes its own files at that time, and the arrival starts another purge.
+
+**Check.** It holds for one site's state, but not for the command. `ErasureReport.awaitPurge` needs two complete reports 0.5 s apart, and a purge waits only 15 s for a lagging site. A write that a stalled link delivers later than that
+reaches a log after the command has exited with 0. It is never readable, and the next purge removes it. A site could withhold `purged` until it has admitted, from each other site, an epoch that follows the erasure there. That fix is left to try.
 
 ## A caller's idempotency key cannot fail over
 

@@ -31,3 +31,7 @@ These suspicions were examined, and are no bugs.
 - `backup.check` [cannot be atomic](unchecked-restores.md#limits) with a retirement in a cut-off site, and the heal then reports `rolled_back` or `diverged` and loses no write.
 - `DetachedWrites` counts one dot for each lost entry, which affects only estimates, and the manual says that those may keep a removed value or decide a condition differently.
 - An erasure stays `purging` after a salvage and a wipe until the rejoin or a retirement, as the [manual](../docs/erasure.md) says.
+
+## Paged queries
+
+- A query can miss or repeat a key that its site has shown as deleted between two pages, but such a key does not match throughout, so no promise covers it. A key whose delete and creation become visible together is listed once; see `MovedKeyTest.keysThatAnotherSiteRecreatesInASplitAreListedOnce`.

@@ -62,7 +62,7 @@ A site accepts a token whose revocation it lost until it learns of the rollback.
 
 The rest is unavoidable: until a message arrives from a site that holds something lost, the restored site has the same disks and inputs as one that lost power at the
 time of the image, and that one must serve. Two avoidable delays were removed. A partition's proof no longer waits for the next update between the coordinators, and the layout that suspends
-the tokens goes to all shards at its commit, and not after a tick and each shard's next report.
+the tokens goes to all shards at its commit, and not after a tick and each shard's next report. An independent check agreed with that argument.
 
 ## A site that did not restart
 

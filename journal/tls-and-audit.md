@@ -37,3 +37,6 @@ response's key list, so the shard copies nothing.
 
 The two failure modes get different answers. A log that is only slow makes requests fail with `overloaded`, which passes. A log that
 cannot be written, for example on a full disk, does not stop clinics from reading; the loss is counted and raises an alert.
+
+An independent check found no proof for the three ways in which events are lost. Writing a batch to the file before its responses, without a sync, would survive a crash. Refusing reads while the log cannot be written would lose none.
+A quota for each token would keep one token from evicting the events of others. None of these was attempted.

@@ -10,3 +10,5 @@
 ## A used idempotency key is no bug
 
 A regional token's delete of an absent record uses up its idempotency key for that record, also for other callers. That cannot be avoided: the later request is indistinguishable from a [retry with another token](retry-with-another-token-revives-record.md), which would otherwise delete a record that was created meanwhile. Excluding deletes without an effect would gain nothing, because the token may also create and then delete that record. It needs to guess both keys, so the manual asks for unpredictable ones.
+
+An independent check agreed. A request with the same body must not apply again, and answering another body differently would confirm a guess of the first one. The refusal loses nothing.
