@@ -38,9 +38,9 @@ None of these has been reproduced with a control, and none has a test.
 
 - `former_writes` is renamed only with the forks of the salvage that holds partition 0, so a later salvage that adds other partitions or writes may show a dropped table's history.
 - A rejoin may end both tokens if the salvaged site had revoked the operator's token and created another, instead of rotating it.
-- Seen twice: a table that 0.3.0 created again without a history, and that is then dropped and created with one, lists the first table's entries.
-- An unconfirmed node extends its entries' retention by a peer's whole clock error, and a fast one keeps its own time in them. `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease.
-- `as_of` uses the coordinator's own clock. A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
+- Seen in the simulator: if a salvage is rejoined into a new cluster, `site retire` does not know the other sites' former incarnations in it, so their history stays pending until they are retired by id.
+- `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease. That matters only if its node was wiped and serves again within 2 s, while a removed node still runs.
+- A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped, and `curie check --reverts` runs only one job.
 - With `-DseedMultiplier`, about 1 in 4,000 seeds of `RevertPropertyTest` that mix forms with a job's assignment or removal differ from the model. A conflict has one number more or less, until a repetition or for good. In one, a user's form did not keep the increments that it had read after a blocked removal, and the revert reported the field as `kept`. None counted a job's increment, or any increment twice.
 

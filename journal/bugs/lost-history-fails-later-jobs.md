@@ -3,7 +3,9 @@
 - **Found by:** an independent tester of the backups.
 - **Symptom:** For `history_days` after the retirement, each revert in an existing table ended with `not_found`.
 - **Cause:** No site knew the jobs of the lost entries.
-- **Fix:** The first chunk of a catch-up carries the hashes of all jobs in its source's partition, and the missing range keeps them. A fetch narrows them to those that its source lacks too, and backups keep them. A revert reports the loss only if its job is among them.
+- **Fix:** The first chunk of a catch-up carries a Bloom filter of all jobs in its source's partition, and the missing range keeps them. A fetch narrows them to those that its source lacks too, and backups and salvages keep them. A revert reports the loss only if its job is among them.
+- **Failed attempt:** A list of hashes stood for all jobs beyond 1,024 of them, and a rejoin passed none.
 - **Rejected:** No rule from times is sound, because names are reused, and a whole earlier run may be lost.
-- **Cost:** A catch-up makes one seek and sends 4 bytes for each job of a partition. All jobs count as lost beyond 1,024 of them, in a range from 0.3.0, and in one that a rejoin brings. A job whose name the lost site had used counts too.
-- **Tests:** `HistoryScenarioTest.lostHistoryDoesNotAffectALaterJob`, `rebuiltSiteKnowsWhichJobsAreLost` and `restoredSitesKnowWhichJobsAreLost`.
+- **Cost:** A catch-up makes one seek and sends 4 to 8 bytes for each job of a partition, up to 64 KiB. By the formula, under 1 in 100,000 other names matches up to 16,384 jobs, and 1 in 40 at 65,536; beyond 131,072 all do. A job whose name the lost site had used counts too.
+- **No fix for a range from 0.3.0:** Its catch-up carried only records, which name no job. So the surviving sites store the same bytes whether or not a lost write had a given job's name, and a report of success would be wrong in one of the two cases. All jobs count as possibly lost there.
+- **Tests:** `HistoryScenarioTest.lostHistoryDoesNotAffectALaterJob`, `rebuiltSiteKnowsWhichJobsAreLost`, `rejoinedSalvageKnowsWhichJobsAreLost` and `restoredSitesKnowWhichJobsAreLost`; `JobSetTest`.

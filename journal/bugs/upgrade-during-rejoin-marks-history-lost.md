@@ -3,6 +3,7 @@
 - **Found by:** an independent tester of the history.
 - **Symptom:** A rejoin of 0.3.0 had admitted its records when the sites were upgraded. After the repeated rejoin, all histories were incomplete although no entry was missing, and later jobs' reverts failed.
 - **Cause:** The upgrade counted a gap of 0.3.0 as missing unless its actor was retired, and a rejoin retires its actors only at its end.
-- **Fix:** A site does not count the gap of one of its own salvage actors as missing, because its rejoin has brought those rows. The other sites pull them from it.
-- **Cost:** If a site of 0.3.0 was rebuilt again after an unfinished rejoin, and then loses the source of those rows, it reports no loss, as in 0.3.0.
-- **Tests:** `HistoryMigrationTest.gapOfAnInterruptedRejoinOfVersion4IsMissingOnlyInOtherSites`.
+- **Fix:** The rejoin must be repeated anyway. If its site may lack history of a salvage actor that the salvage has, it now admits an epoch although it has no new write, with the missing entries and their coverage. That also brings the entries back if the first rejoin's site was lost with them.
+- **Failed attempt:** A site exempted the gaps of its own salvage actors. An independent tester of the operations showed that the rejoin can run in another site, and a rebuilt site was exempted without having the rows.
+- **Cost:** Such a repetition uses one more salvage actor.
+- **Tests:** `HistoryScenarioTest.repeatedRejoinBringsTheHistoryThatItsSiteLacks`.

@@ -1,12 +1,17 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Comparators;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.FieldChange;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryEntry.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +47,18 @@ public final class HistoryAccess {
     }
   }
 
+  /** Whether a record met a limit, from the weakest to the strongest. */
+  private enum Match {
+    NONE,
+    UNCERTAIN,
+    PROVED
+  }
+
   private final CrdtRecord record;
+  private final List<RecordedWrite> writes;
   private final List<Member> members = new ArrayList<>();
+  private final List<RecordedWrite> uncertainWrites = new ArrayList<>();
+  private final Map<Restriction.Limit, Version4Presence> presenceByLimit = new HashMap<>();
 
   /** The anchors of all members' limits, in their order. */
   private final List<List<Anchor>> anchorsByLimit = new ArrayList<>();
@@ -54,10 +69,16 @@ public final class HistoryAccess {
   /**
    * Starts at the newest write of {@code record}, or else continues with the {@link #getAnchors} of
    * the previous page.
+   *
+   * @param writes those of the page and the next older ones; see {@link Version4Presence}
    */
   public HistoryAccess(
-      Restriction restriction, CrdtRecord record, @Nullable List<List<Anchor>> anchors) {
+      Restriction restriction,
+      CrdtRecord record,
+      @Nullable List<List<Anchor>> anchors,
+      List<RecordedWrite> writes) {
     this.record = record;
+    this.writes = writes;
     for (Restriction each : restriction.listMembers()) {
       var member = new Member(each, new ArrayList<>());
       boolean isAllowed = new RecordAccess(each).allowsRecord(record);
@@ -86,6 +107,11 @@ public final class HistoryAccess {
         .toList();
   }
 
+  /** Returns the writes that {@link #render} has hidden only because a proof was missing. */
+  public List<RecordedWrite> getUncertainWrites() {
+    return uncertainWrites;
+  }
+
   /** Returns whether no older write can be visible. */
   public boolean isExhausted() {
     return members.stream()
@@ -96,17 +122,25 @@ public final class HistoryAccess {
   public @Nullable HistoryEntry render(RecordedWrite write, List<String> siteNames) {
     WriteEffect effect = write.decodeEffect();
     List<Restriction> permitting = new ArrayList<>();
+    boolean isUncertain = false;
     for (Member member : members) {
       boolean isAllowed = true;
+      boolean isProved = true;
       for (int index = 0; index < member.anchorsByLimit.size(); index++) {
         Restriction.Limit limit = member.restriction.limits().get(index);
-        isAllowed &= followAnchors(limit, member.anchorsByLimit.get(index), write, effect);
+        Match match = followAnchors(limit, member.anchorsByLimit.get(index), write, effect);
+        isAllowed &= match != Match.NONE;
+        isProved &= match == Match.PROVED;
       }
-      if (isAllowed) {
+      if (isProved) {
         permitting.add(member.restriction);
       }
+      isUncertain |= isAllowed && !isProved;
     }
     if (permitting.isEmpty()) {
+      if (isUncertain) {
+        uncertainWrites.add(write);
+      }
       return null;
     }
     List<FieldChange> changes = effect.listChanges();
@@ -121,14 +155,25 @@ public final class HistoryAccess {
   }
 
   /** Moves {@code anchors} to before {@code write}, and returns whether that meets the limit. */
-  private boolean followAnchors(
+  private Match followAnchors(
       Restriction.Limit limit, List<Anchor> anchors, RecordedWrite write, WriteEffect effect) {
     DiscardedValues discarded =
         effect.details() == null
             ? DiscardedValues.estimate(record, write)
             : effect.details().discardedValues();
-    if (anchors.stream().noneMatch(anchor -> anchor.wasPresentFor(write, discarded))) {
-      return false;
+    BiFunction<Anchor, Boolean, Match> matcher =
+        (anchor, isBefore) -> {
+          if (!anchor.wasPresentFor(write, discarded)) {
+            return Match.NONE;
+          }
+          return effect.details() != null
+                  || getPresence(limit).provesPresence(anchor, write, isBefore)
+              ? Match.PROVED
+              : Match.UNCERTAIN;
+        };
+    Match after = findBestMatch(anchors, anchor -> matcher.apply(anchor, false));
+    if (after == Match.NONE) {
+      return after;
     }
     for (Slot slot :
         Slot.groupEntries(
@@ -137,9 +182,21 @@ public final class HistoryAccess {
           .forEach(entry -> anchors.removeIf(anchor -> anchor.dot.equals(entry.getDot())));
       anchors.addAll(listAnchors(limit, slot.listRemoved(), write.sequences()));
     }
-    return !write.isEffectOmitted()
-        && (write.operation() == Operation.CREATE
-            || anchors.stream().anyMatch(anchor -> anchor.wasPresentFor(write, discarded)));
+    if (write.isEffectOmitted()) {
+      return Match.NONE;
+    }
+    return write.operation() == Operation.CREATE
+        ? after
+        : Comparators.min(after, findBestMatch(anchors, anchor -> matcher.apply(anchor, true)));
+  }
+
+  private static Match findBestMatch(List<Anchor> anchors, Function<Anchor, Match> matcher) {
+    return anchors.stream().map(matcher).reduce(Match.NONE, Comparators::max);
+  }
+
+  private Version4Presence getPresence(Restriction.Limit limit) {
+    return presenceByLimit.computeIfAbsent(
+        limit, _ -> new Version4Presence(record, writes, entries -> selectEntries(limit, entries)));
   }
 
   /** An array is one register, so that of an ancestor can hold the limited field too. */

@@ -11,6 +11,7 @@ import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +157,9 @@ public sealed interface Mutation {
   /** An edit whose values carry their source's time; see {@link EventTimes}. */
   @Tag(31)
   record Timed(long eventTimeMillis, Edit edit) implements Mutation {
+    /** A value from the future would hide and refuse all others until then. */
+    public static final Duration MAX_LEAD = Duration.ofMinutes(30);
+
     void encodeFields(ByteWriter writer) {
       MutationCodec.encode(edit, writer.writeVarLong(eventTimeMillis));
     }
@@ -235,6 +239,15 @@ public sealed interface Mutation {
 
   static @Nullable Restricted findRestricted(Mutation mutation) {
     return withoutHistory(mutation) instanceof Restricted restricted ? restricted : null;
+  }
+
+  static @Nullable Timed findTimed(Mutation mutation) {
+    return switch (mutation) {
+      case Recorded recorded -> findTimed(recorded.mutation());
+      case Restricted restricted -> findTimed(restricted.mutation());
+      case Timed timed -> timed;
+      default -> null;
+    };
   }
 
   /** Returns {@code mutation} without its wrappers. */

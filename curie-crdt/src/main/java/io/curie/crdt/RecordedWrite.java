@@ -177,6 +177,12 @@ public record RecordedWrite(
     return operation != Operation.REVERT && job.equals(author.job());
   }
 
+  /** Returns whether this write has deleted its record, or has removed its last field. */
+  public boolean removesRecord() {
+    return operation == Operation.DELETE
+        || (operation == Operation.REVERT && !isEffectOmitted() && decodeEffect().isDelete());
+  }
+
   /** Returns this write as one of no job, which every revert treats as another writer's edit. */
   public RecordedWrite withoutJob() {
     var writer = new Author(author.token(), author.user(), /* job= */ null);

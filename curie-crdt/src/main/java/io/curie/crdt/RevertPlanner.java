@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,7 +47,16 @@ public final class RevertPlanner {
 
   /** The {@code mutation} is null if there is nothing to undo. */
   @Encoded
-  public record Result(@Nullable Mutation mutation, RevertResult report) {}
+  public record Result(@Nullable Mutation mutation, RevertResult report) {
+    /** Returns whether the mutation does more than remove what the job has added. */
+    public boolean restoresValues() {
+      if (!(mutation instanceof Mutation.Revert revert)) {
+        return false;
+      }
+      RevertPlan plan = RevertPlan.fromBytes(revert.plan());
+      return plan.createsRecord() || !plan.restorations().isEmpty();
+    }
+  }
 
   /** A row of the history, with its {@link RecordedWrite#getDot}. */
   public record StoredWrite(RecordedWrite write, Dot dot) {
@@ -115,10 +125,12 @@ public final class RevertPlanner {
       return refuse(key, "a write of the job was too large for the history to keep its values");
     }
     JobHistory history;
+    boolean isUndone = false;
     try {
       history = new JobHistory(record, writes, job, maxEntryCount);
       List<RecordedWrite> reverts = history.listRevertsOfExpiredWrites();
       if (!reverts.isEmpty()) {
+        isUndone = reverts.stream().allMatch(revert -> hasOldestWrite(writes, revert));
         history =
             new JobHistory(record, omitUndoneWrites(writes, job, reverts), job, maxEntryCount);
       }
@@ -129,6 +141,9 @@ public final class RevertPlanner {
               .formatted(maxEntryCount));
     }
     List<Step> jobSteps = history.listSteps(Role.JOB);
+    if (jobSteps.isEmpty() && isUndone) {
+      return new Result(null, new RevertResult(key, List.of(), false, List.of(), null));
+    }
     if (jobSteps.isEmpty() || !history.listRevertsOfExpiredWrites().isEmpty()) {
       return fail(key, ErrorCode.NOT_FOUND, "the history of a write of the job has expired");
     }
@@ -174,7 +189,13 @@ public final class RevertPlanner {
         .toList();
   }
 
-  private static Result fail(String key, ErrorCode code, String message) {
+  /** That write has lost its job, but has not expired, if its table was created again. */
+  private static boolean hasOldestWrite(List<StoredWrite> writes, RecordedWrite revert) {
+    String id = Objects.requireNonNull(revert.decodeEffect().details()).oldestWriteId();
+    return writes.stream().anyMatch(stored -> stored.write().getId().equals(id));
+  }
+
+  public static Result fail(String key, ErrorCode code, String message) {
     return new Result(null, RevertResult.ofFailure(key, new Response.Failure(code, message)));
   }
 

@@ -17,8 +17,8 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HistoryAccessTest {
   @Test
@@ -35,12 +35,12 @@ final class HistoryAccessTest {
     siteB.update("move", builder().set("region", "south"));
     siteB.update("south", builder().set("result", "positive"));
 
-    var firstPage = new HistoryAccess(restriction, siteA.replica.record, null);
+    var firstPage = new HistoryAccess(restriction, siteA.replica.record, null, List.of());
     assertThat(firstPage.render(siteA.listWrites().getFirst(), Replica.SITE_NAMES)).isNotNull();
     var anchors = firstPage.getAnchors(siteA.replica.sequences);
     siteA.converge(siteB);
     siteA.update("return", builder().set("region", "north"));
-    var nextPage = new HistoryAccess(restriction, siteA.replica.record, anchors);
+    var nextPage = new HistoryAccess(restriction, siteA.replica.record, anchors, List.of());
 
     assertThat(
             siteA.listWrites().stream()
@@ -93,9 +93,6 @@ final class HistoryAccessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an entry of version 4 records no discard, and an assignment removes the record's",
-      withExceptions = AssertionError.class)
   void hidesVersion4WritesThatFollowedADiscardAfterAnAssignment() {
     var north = new HistoryReplica(0);
     var south = new HistoryReplica(1);
@@ -158,8 +155,31 @@ final class HistoryAccessTest {
         .doesNotContain("secret");
   }
 
-  @Test
-  void showsOnlyWritesOfARecordThatWasAccessibleInTheirSite() {
+  @ParameterizedTest(name = "isAssignedAgain={0}, isCreationExpired={1}")
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void reportsVersion4WritesThatItCannotProve(boolean isAssignedAgain, boolean isCreationExpired) {
+    var site = new HistoryReplica(0);
+    site.isVersion4 = true;
+    site.update("create", builder().set("region", "north"));
+    site.update("note", builder().set("note", 1));
+    if (isAssignedAgain) {
+      site.update("assign", builder().set("region", "north"));
+    }
+    site.expireOldestEntries(isCreationExpired ? 1 : 0);
+    List<RecordedWrite> writes = site.listWrites();
+    var access = new HistoryAccess(limitToNorth("region"), site.replica.record, null, writes);
+
+    List<RecordedWrite> hidden =
+        writes.stream().filter(write -> access.render(write, Replica.SITE_NAMES) == null).toList();
+
+    assertThat(hidden)
+        .isEqualTo(access.getUncertainWrites())
+        .hasSize(isAssignedAgain && isCreationExpired ? 1 : 0);
+  }
+
+  @ParameterizedTest(name = "version4StepCount={0}")
+  @ValueSource(ints = {0, 20, 40})
+  void showsOnlyWritesOfARecordThatWasAccessibleInTheirSite(int version4StepCount) {
     Restriction restriction = limitToNorth("region");
     var access = new RecordAccess(restriction);
     int shownCount = 0;
@@ -177,6 +197,7 @@ final class HistoryAccessTest {
           shownCount += jobs.size();
           continue;
         }
+        site.isVersion4 = step < version4StepCount;
         boolean wasAccessible =
             !site.replica.record.isPresent() || access.allowsRecord(site.replica.record);
         try {

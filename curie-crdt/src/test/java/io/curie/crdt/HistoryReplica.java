@@ -120,7 +120,7 @@ final class HistoryReplica {
   }
 
   List<HistoryEntry> listEntries(Restriction restriction) {
-    var access = new HistoryAccess(restriction, replica.record, null);
+    var access = new HistoryAccess(restriction, replica.record, null, listWrites());
     return listWrites().stream()
         .map(write -> access.render(write, Replica.SITE_NAMES))
         .filter(Objects::nonNull)

@@ -118,7 +118,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
             state.getRows().listKeys(after, BackupPage.MAX_ROW_COUNT),
             state.getRows()::read,
             getSequences())
-        .withMissingHistory(state.getHistory().listMissingRanges());
+        .withMissingHistory(
+            state.getHistory().listMissingRanges(), state.getHistory().getMissingJobs());
   }
 
   ReplicaScrub getScrub() {

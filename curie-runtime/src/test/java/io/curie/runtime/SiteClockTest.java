@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SiteClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -75,13 +74,11 @@ final class SiteClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "two clocks do not show which of them is wrong",
-      withExceptions = AssertionError.class)
-  void fastClockAmongTwoUnconfirmedOnesExpiresNoToken() {
+  void fastClockAmongTwoUnconfirmedOnesLeavesAnExpiryInDoubt() {
     clock.recordNodeTime(2, getSiteMillis() + HOUR_MILLIS);
 
-    assertThat(clock.getTokenCheckMillis(getSiteMillis())).isEqualTo(getSiteMillis());
+    assertThat(clock.getEarliestMillis()).isEqualTo(getSiteMillis());
+    assertThat(clock.getTokenCheckMillis(getSiteMillis())).isEqualTo(getSiteMillis() + HOUR_MILLIS);
   }
 
   private long getSiteMillis() {

@@ -181,6 +181,11 @@ final class ShardHost implements Backend {
   }
 
   @Override
+  public long getEarliestMillis(long nodeMillis) {
+    return siteClock.getEarliestMillis();
+  }
+
+  @Override
   public BootstrapState getBootstrapState() {
     if (bootstrapSetting == BootstrapSetting.REENABLED) {
       return BootstrapState.ENABLED;

@@ -16,6 +16,7 @@ import io.curie.partition.history.JobSet;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
+import io.curie.partition.state.SalvagedHistory;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.FormerWrites;
 import java.time.Duration;
@@ -172,6 +173,14 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
 
   /** As above. {@code inexactKeyListener} gets each key that the command would list. */
   void rejoin(int site, Salvage salvage, Consumer<RecordKey> inexactKeyListener) {
+    RejoinPlan plan = mergeSalvage(site, salvage, inexactKeyListener);
+    waitForAgreement(site, salvage);
+    admin.call(site, "site.retire", Map.of("actors", plan.retiredActors()));
+    waitForAgreement(site, salvage);
+  }
+
+  /** Runs a rejoin up to its admission. */
+  RejoinPlan mergeSalvage(int site, Salvage salvage, Consumer<RecordKey> inexactKeyListener) {
     int actor = salvage.actor();
     List<Integer> finalActors = waitForAgreement(site, salvage);
     Image current = createBackup(site);
@@ -189,12 +198,23 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                         pairRecords(salvage.image(), current, partition)))
             .toList();
     cluster.log(() -> "merges=" + merges.stream().map(SalvageMerge::forks).toList());
+    List<SalvagedHistory> histories = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      PartitionImage image = salvage.image().partitions().get(partition);
+      histories.add(
+          new SalvagedHistory(
+              merges.get(partition),
+              image.missingHistory(),
+              image.missingJobs(),
+              current.partitions().get(partition).missingHistory()));
+    }
     var plan =
         RejoinPlan.create(
             actor,
             finalActors,
             VersionVector.decode(AdminArguments.openEncoded(current.vector())),
-            merges);
+            merges,
+            histories.stream().anyMatch(SalvagedHistory::isRepair));
     if (plan.hasChanges()) {
       restore(
           site,
@@ -207,10 +227,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                     restoreId,
                     merge.getRowSequences(),
                     false,
-                    merge.getHistoryCoverage(
-                        salvage.image().partitions().get(partition).missingHistory())),
+                    histories.get(partition).getCoverage()),
                 listRows(
-                    merge,
+                    histories.get(partition),
                     FormerWrites.renameSalvagedDots(
                         pairRecords(salvage.image(), current, partition),
                         index -> merges.get(index).forks()),
@@ -218,9 +237,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                     .stream());
           });
     }
-    waitForAgreement(site, salvage);
-    admin.call(site, "site.retire", Map.of("actors", plan.retiredActors()));
-    waitForAgreement(site, salvage);
+    return plan;
   }
 
   private static SalvageMerge.RecordSource<RuntimeException> pairRecords(
@@ -233,11 +250,11 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   }
 
   private static List<Row> listRows(
-      SalvageMerge merge,
+      SalvagedHistory history,
       SalvageMerge.RecordSource<RuntimeException> records,
       Consumer<RecordKey> inexactKeyListener) {
     List<Row> rows = new ArrayList<>();
-    merge.writeRows(records, rows::add).forEach(inexactKeyListener);
+    history.writeRows(records, rows::add).forEach(inexactKeyListener);
     return rows;
   }
 

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a history ends in one site of three nodes, and what one wrong clock does to that. */
 final class HistoryLifetimeTest {
@@ -320,6 +319,32 @@ final class HistoryLifetimeTest {
   }
 
   @Test
+  void repeatedRevertReportsNoExpiryOfAWriteToTheDroppedTable() {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    var creation = new Request.PutTable(TABLE, false, null, 30);
+    Update update = Update.builder().set("name", "Ada").build();
+    Request write =
+        new Attribution(null, JOB).applyTo(new Request.UpdateRecord(TABLE, "case", update, null));
+    var revert = new RevertJob(TABLE, JOB, false, null, 100, null);
+    sites.call(0, creation);
+    sites.runSeconds(3);
+    sites.call(1, write);
+    sites.runSeconds(5);
+    sites.isolate(1);
+    sites.delete(0, "case");
+    new SiteOperator(sites, 0).execute("table.drop", Map.of("table", TABLE));
+    sites.call(0, creation);
+    sites.call(1, write);
+    sites.call(1, revert);
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(((RevertPage) sites.call(1, revert)).results())
+        .singleElement()
+        .matches(result -> result.failure() == null && !result.isChanged());
+  }
+
+  @Test
   void recreationInARolledBackSiteHidesOnlyTheHistoryOfItsBranch() {
     var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
     var creation = new Request.PutTable(TABLE, false, null, 30);
@@ -357,13 +382,16 @@ final class HistoryLifetimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.3.0 did not record which writes preceded the creation",
-      withExceptions = AssertionError.class)
   void tableThatVersion4CreatedAgainInheritsNoHistory() {
     String key = keys.getFirst();
     site.update(0, key, Update.builder().set("name", "Ada"));
     site.delete(0, key);
+    write(keys.get(1), null, Update.builder().set("name", "Ada"));
+    call(
+        new Attribution(null, JOB)
+            .applyTo(new Request.DeleteRecord(TABLE, keys.get(1), null, null)));
+    write(keys.get(2), "reverted", Update.builder().set("name", "Ada"));
+    call(new RevertJob(TABLE, "reverted", false, null, 100, null));
     new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
     site.call(0, new Request.PutTable(TABLE, false, null, 30));
     var backups = new Backups(site.cluster, new AdminCalls(site.cluster));
@@ -377,12 +405,23 @@ final class HistoryLifetimeTest {
     site.runSeconds(5);
 
     assertThat(readHistory(key)).isEmpty();
+    keys.forEach(each -> assertThat(readHistory(each)).isEmpty());
+    SiteOperations.retireFormerIncarnations(site.cluster, 0);
+    site.runSeconds(5);
+    assertThat(revertJob().results()).isEmpty();
+    write(key, null, Update.builder().set("name", "Eve"));
+    site.delete(0, key);
+    List<HistoryEntry> entries = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      var page = (HistoryPage) call(new ReadHistory(TABLE, key, 1, cursor));
+      entries.addAll(page.entries());
+      cursor = page.cursor();
+    } while (cursor != null);
+    assertThat(entries).hasSize(2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an event time is checked against the leader's unconfirmed clock",
-      withExceptions = AssertionError.class)
   void slowClockRefusesNoEventTimeIfOnlyTwoNodesStart() {
     Instant now = Instant.ofEpochMilli(nodes.getFirst().getWallMillis());
     for (SimulatedNode slowNode : nodes.subList(0, 2)) {
@@ -392,7 +431,26 @@ final class HistoryLifetimeTest {
       site.runSeconds(20);
 
       keys.forEach(key -> write(key, null, Update.builder().set("status", 1).eventTime(now)));
+      assertThat(listEventTimeErrors(now.plus(Duration.ofHours(2))))
+          .containsOnly(ErrorCode.INVALID_REQUEST);
+      assertThat(listEventTimeErrors(now.minus(Duration.ofDays(1))))
+          .isSubsetOf(ErrorCode.NO_QUORUM, ErrorCode.PRECONDITION_FAILED);
     }
+  }
+
+  /** Returns the errors of an update, and of a batch with it, for each key. */
+  private List<ErrorCode> listEventTimeErrors(Instant time) {
+    List<ErrorCode> errors = new ArrayList<>();
+    for (String key : keys) {
+      Update update = Update.builder().set("status", 2).eventTime(time).build();
+      var write = new Request.UpdateRecord(TABLE, key, update, null);
+      errors.add(((Response.Failure) site.call(0, write)).code());
+      for (SimulatedNode node : nodes.subList(0, 2)) {
+        var batch = new Request.Bulk(TABLE, List.of(write), null, /* isAtomic= */ true);
+        errors.add(((Response.Failure) site.call(node, batch)).code());
+      }
+    }
+    return errors;
   }
 
   private void incrementCounts(SimulatedNode gateway) {

@@ -371,7 +371,9 @@ final class HistoryScenarioTest {
   @Test
   void revertReportsLostEditsThatItsJobHasNotObserved() {
     startSites(3);
-    sites.update(0, "hot", Update.builder().set("status", "open"));
+    for (String key : List.of("hot", "deleted", "unset", "untouched")) {
+      sites.update(0, key, Update.builder().set("status", "open"));
+    }
     sites.awaitConvergence();
     Runnable passHistory = dropHistoryMessages();
     Runnable heal =
@@ -379,6 +381,15 @@ final class HistoryScenarioTest {
     // The job travels by catch-up too, so site 0 never learns its name.
     for (int index = 0; index < 150; index++) {
       write(1, "hot", "concurrent", Update.builder().set("status", index));
+    }
+    write(1, "untouched", "concurrent", Update.builder().set("note", "wrong"));
+    write(1, "unset", "concurrent", Update.builder().set("status", "wrong"));
+    sites.update(0, "unset", Update.builder().unset("status"));
+    var delete = new Request.DeleteRecord(TABLE, "deleted", null, null);
+    sites.call(1, new Attribution(null, "concurrent").applyTo(delete));
+    sites.delete(0, "deleted");
+    for (int partition = 0; partition < 4; partition++) {
+      sites.update(0, sites.findKey(partition), Update.builder().set("status", "open"));
     }
     sites.update(0, "hot", Update.builder().unset("status"));
     for (int index = 0; index < 150; index++) {
@@ -397,10 +408,19 @@ final class HistoryScenarioTest {
     sites.runSeconds(20);
 
     var page =
-        (RevertPage) sites.call(1, new RevertJob(TABLE, "concurrent", true, null, 100, null));
+        (RevertPage) sites.call(1, new RevertJob(TABLE, "concurrent", false, null, 100, null));
 
+    assertThat(page.results())
+        .filteredOn(result -> result.failure() != null)
+        .extracting(RevertResult::key)
+        .containsExactlyInAnyOrder("hot", "deleted", "unset");
+    Map<String, RecordBody> records = sites.awaitConvergence();
+    assertThat(records).doesNotContainKey("deleted");
+    assertThat(records.get("hot").fields().get("status")).isEqualTo(Value.of(149));
+    assertThat(records.get("unset").fields().get("status")).isEqualTo(Value.of("wrong"));
+    assertThat(records.get("untouched").fields()).isEqualTo(Value.from(Map.of("status", "open")));
     assertThat(page.cursor()).isNotNull();
-    assertThat(sites.call(1, new RevertJob(TABLE, "concurrent", true, null, 100, page.cursor())))
+    assertThat(sites.call(1, new RevertJob(TABLE, "concurrent", false, null, 100, page.cursor())))
         .isInstanceOfSatisfying(
             Response.Failure.class, failure -> assertThat(failure.message()).contains("is lost"));
     assertLaterJobIsReverted();
@@ -429,6 +449,55 @@ final class HistoryScenarioTest {
     restoreAllSites(1);
 
     assertOnlyLostJobFails();
+  }
+
+  @Test
+  void rejoinedSalvageKnowsWhichJobsAreLost() {
+    loseHistory();
+    assertLaterJobIsReverted();
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Salvage salvage = backups.createSalvage(1);
+    IntStream.range(0, 3).forEach(sites.cluster::wipeSite);
+    assertThat(sites.cluster.startNodes()).isTrue();
+
+    backups.rejoin(1, salvage);
+
+    sites.awaitConvergence();
+    for (Backups.PartitionImage image : salvage.image().partitions()) {
+      VersionVector sequences = image.sequences();
+      List<Integer> actors =
+          IntStream.range(0, sequences.size()).mapToObj(sequences::getActor).toList();
+      new SiteOperator(sites, 1).execute("site.retire", Map.of("actors", actors));
+    }
+    sites.runSeconds(20);
+    assertOnlyLostJobFails();
+  }
+
+  @Test
+  void repeatedRejoinBringsTheHistoryThatItsSiteLacks() {
+    startSites(3);
+    sites.isolate(1);
+    write(1, "k", JOB, Update.builder().increment("count", 1));
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Salvage salvage = backups.createSalvage(1);
+    sites.cluster.wipeSite(1);
+    sites.heal();
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.awaitConvergence();
+    Runnable passHistory = dropHistoryMessages();
+    var _ = backups.mergeSalvage(0, salvage, _ -> {});
+    sites.awaitConvergence();
+    sites.cluster.wipeSite(0);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.awaitConvergence();
+    passHistory.run();
+
+    backups.rejoin(2, salvage);
+
+    SiteOperations.retireFormerIncarnations(sites.cluster, 0);
+    for (int site = 0; site < 3; site++) {
+      assertThat(awaitHistory(site, "k")).hasSize(1);
+    }
   }
 
   private void assertOnlyLostJobFails() {

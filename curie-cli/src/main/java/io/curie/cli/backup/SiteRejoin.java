@@ -15,6 +15,7 @@ import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
+import io.curie.partition.state.SalvagedHistory;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
@@ -314,8 +315,23 @@ public final class SiteRejoin {
     if (!isForced) {
       checkForksKnown(salvage, current, merges);
     }
+    Map<Integer, SalvagedHistory> histories = new HashMap<>();
+    merges.forEach(
+        (partition, merge) ->
+            histories.put(
+                partition,
+                new SalvagedHistory(
+                    merge,
+                    salvage.getFile(partition).decodeMissingHistory(),
+                    salvage.getFile(partition).decodeMissingJobs(),
+                    current.getFile(partition).decodeMissingHistory())));
     var plan =
-        RejoinPlan.create(getActor(salvage), finalActors, current.decodeVector(), merges.values());
+        RejoinPlan.create(
+            getActor(salvage),
+            finalActors,
+            current.decodeVector(),
+            merges.values(),
+            histories.values().stream().anyMatch(SalvagedHistory::isRepair));
     if (plan.hasChanges()) {
       boolean isMerged =
           restore.restore(
@@ -333,9 +349,8 @@ public final class SiteRejoin {
                       partition ->
                           pushPartition(
                               restoreId,
-                              salvage,
                               partition,
-                              merges.get(partition),
+                              histories.get(partition),
                               FormerWrites.renameSalvagedDots(
                                   visitor -> forEachKey(salvage, current, partition, visitor),
                                   index ->
@@ -463,26 +478,23 @@ public final class SiteRejoin {
     }
   }
 
-  /** {@code merge} is null if the salvage lacks {@code partition}. */
+  /** {@code history} is null if the salvage lacks {@code partition}. */
   private void pushPartition(
       long restoreId,
-      Manifest salvage,
       int partition,
-      @Nullable SalvageMerge merge,
+      @Nullable SalvagedHistory history,
       SalvageMerge.RecordSource<IOException> records)
       throws IOException {
     var chunks =
         new RestoreChunks(
             partition,
             restoreId,
-            merge == null ? VersionVector.EMPTY : merge.getRowSequences(),
+            history == null ? VersionVector.EMPTY : history.merge().getRowSequences(),
             /* isFullSync= */ false,
-            merge == null
-                ? HistoryCoverage.NONE
-                : merge.getHistoryCoverage(salvage.getFile(partition).decodeMissingHistory()));
-    if (merge != null) {
+            history == null ? HistoryCoverage.NONE : history.getCoverage());
+    if (history != null) {
       incompleteKeys.addAll(
-          merge.writeRows(
+          history.writeRows(
               records,
               row -> {
                 // A table that only the salvage defines accepts erasures only after the merge.

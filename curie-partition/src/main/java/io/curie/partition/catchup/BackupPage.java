@@ -61,11 +61,7 @@ public record BackupPage(
     return writer.toByteArray();
   }
 
-  public BackupPage withMissingHistory(List<HistoryGap> ranges) {
-    return withMissingHistory(ranges, JobSet.ALL);
-  }
-
-  BackupPage withMissingHistory(List<HistoryGap> ranges, JobSet jobs) {
+  public BackupPage withMissingHistory(List<HistoryGap> ranges, JobSet jobs) {
     return new BackupPage(sequences, rowCount, rows, digest, lastKey, ranges, jobs, hasHiddenRows);
   }
 

@@ -36,7 +36,7 @@ public record HistoryCoverage(
   }
 
   /** Returns a range that includes all that this lacks of {@code range}, or null. */
-  @Nullable HistoryGap findMissing(HistoryGap range) {
+  public @Nullable HistoryGap findMissing(HistoryGap range) {
     HistoryGap missing =
         range.intersect(
             new HistoryGap(range.actor(), sequences.get(range.actor()), Long.MAX_VALUE));

@@ -1,10 +1,8 @@
 package io.curie.partition.history;
 
-import io.curie.crdt.Actor;
 import io.curie.crdt.Dot;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +38,6 @@ public record HistoryGap(@Fixed int actor, long afterSequence, long lastSequence
 
   public boolean covers(HistoryGap other) {
     return other.equals(intersect(other));
-  }
-
-  /**
-   * Returns whether the rows of this gap of format version 4 count as missing in {@code site}.
-   * Version 4 did not record whether a rejoin or restore had brought them. It was about to end the
-   * gap of one of the {@code closedActors} without a loss, and the site's own rejoin brings the
-   * rows of its salvage actors, which it retires only at its end.
-   */
-  public boolean isMissingInVersion4(int site, List<Integer> closedActors) {
-    return !closedActors.contains(actor)
-        && !(Actor.isSalvageActor(actor) && Actor.getSite(actor) == site);
   }
 
   public boolean overlaps(HistoryGap other) {

@@ -118,7 +118,7 @@ public final class BatchLeader {
   private static byte[] encodeCommand(BatchCommand command, long latestMillis) {
     return new Command.Batch(
             command instanceof BatchCommand.Prepare(BatchIntent intent)
-                ? new BatchCommand.Prepare(intent.extendRetention(latestMillis))
+                ? new BatchCommand.Prepare(intent.adaptToLag(latestMillis))
                 : command)
         .toBytes();
   }

@@ -2,7 +2,6 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.crdt.Actor;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.catchup.StagedRows;
@@ -112,10 +111,8 @@ final class HistoryLeader {
   private void adoptGap(HistoryGap gap) {
     if (!isAdopting) {
       isAdopting = true;
-      HistoryGap missing =
-          gap.isMissingInVersion4(Actor.getSite(latestEpoch.get().actor()), state.getClosedActors())
-              ? gap
-              : null;
+      // Version 4 was about to end the gap of a retired actor without a loss.
+      HistoryGap missing = state.getClosedActors().contains(gap.actor()) ? null : gap;
       propose(
           new Command.EndHistoryPull(
               gap, missing, JobSet.ALL, /* isFinal= */ false, null, HistoryIndex.NO_DAY),

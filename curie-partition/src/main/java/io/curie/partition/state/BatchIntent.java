@@ -28,15 +28,16 @@ public record BatchIntent(
     return parts.stream().map(part -> part.write().key()).toList();
   }
 
-  /** Keeps the history entries from expiring early if the time is really {@code latestMillis}. */
-  public BatchIntent extendRetention(long latestMillis) {
-    int lagDays = WriteCommand.computeLagDays(timestampMillis, latestMillis);
-    if (lagDays == 0) {
+  /** Applies {@link WriteCommand#adaptToLag} to all parts. */
+  public BatchIntent adaptToLag(long latestMillis) {
+    if (WriteCommand.computeLagDays(timestampMillis, latestMillis) == 0) {
       return this;
     }
     List<Part> extended =
         parts.stream()
-            .map(part -> new Part(part.index(), part.write().extendRetention(lagDays)))
+            .map(
+                part ->
+                    new Part(part.index(), part.write().adaptToLag(timestampMillis, latestMillis)))
             .toList();
     return new BatchIntent(attempt, home, priority, timestampMillis, extended, manifest);
   }

@@ -30,15 +30,20 @@ public record EncodedWrite(byte[] bytes, @Nullable WriteId namedId) implements L
   /** Returns the encoding of a {@link Command.Write}. */
   @Override
   public byte[] toLogEntry(long timestampMillis, long latestMillis) {
-    int lagDays = WriteCommand.computeLagDays(timestampMillis, latestMillis);
-    byte[] write =
-        lagDays == 0
-            ? bytes
-            : of(WriteCommandCodec.decode(new ByteReader(bytes)).extendRetention(lagDays)).bytes;
+    byte[] write = bytes;
+    long stampMillis = timestampMillis;
+    if (WriteCommand.computeLagDays(timestampMillis, latestMillis) > 0) {
+      WriteCommand command = WriteCommandCodec.decode(new ByteReader(bytes));
+      if (command.confirmsLatestTime(latestMillis)) {
+        stampMillis = latestMillis;
+      } else {
+        write = of(command.adaptToLag(timestampMillis, latestMillis)).bytes;
+      }
+    }
     return new ByteWriter(write.length + 16)
         .writeByte(CommandCodec.WRITE_TAG)
         .writeRaw(write)
-        .writeSignedVarLong(timestampMillis)
+        .writeSignedVarLong(stampMillis)
         .toByteArray();
   }
 }

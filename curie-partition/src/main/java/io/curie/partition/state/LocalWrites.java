@@ -227,7 +227,7 @@ final class LocalWrites {
 
   private @Nullable CurieException findContextRefusal(WriteCommand write, CrdtRecord before) {
     if (write.mutation() instanceof Mutation.Refuse(CurieException error)
-        && error.getCode() == ErrorCode.SITE_BEHIND) {
+        && (error.getCode() == ErrorCode.SITE_BEHIND || error.getCode() == ErrorCode.NO_QUORUM)) {
       return error;
     }
     ReadContext context = write.context();

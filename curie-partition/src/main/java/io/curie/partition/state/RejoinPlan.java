@@ -15,12 +15,17 @@ import java.util.TreeSet;
  * @param retiredActors the actors to retire once all sites have that epoch
  */
 public record RejoinPlan(VersionVector vector, List<Integer> retiredActors) {
-  /** Plans the rejoin of the incarnation {@code actor} in a site that has {@code currentEpochs}. */
+  /**
+   * Plans the rejoin of the incarnation {@code actor} in a site that has {@code currentEpochs}.
+   *
+   * @param repairsHistory whether any partition's {@link SalvagedHistory#isRepair}
+   */
   public static RejoinPlan create(
       int actor,
       List<Integer> finalActors,
       VersionVector currentEpochs,
-      Collection<SalvageMerge> merges) {
+      Collection<SalvageMerge> merges,
+      boolean repairsHistory) {
     Set<Integer> retired = new TreeSet<>(List.of(actor));
     for (SalvageMerge merge : merges) {
       merge.forks().stream()
@@ -34,7 +39,7 @@ public record RejoinPlan(VersionVector vector, List<Integer> retiredActors) {
       retired.add(epochActor);
       epochActor = Actor.getNextSalvageActor(epochActor);
     }
-    if (merges.stream().noneMatch(SalvageMerge::hasChanges)) {
+    if (!repairsHistory && merges.stream().noneMatch(SalvageMerge::hasChanges)) {
       return new RejoinPlan(VersionVector.EMPTY, List.copyOf(retired));
     }
     retired.add(epochActor);

@@ -17,8 +17,6 @@ import io.curie.crdt.RepeatedEntries;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
-import io.curie.partition.history.HistoryCoverage;
-import io.curie.partition.history.HistoryGap;
 import io.curie.protocol.CurieException;
 import io.curie.records.HistoryRows;
 import java.util.ArrayDeque;
@@ -139,20 +137,15 @@ public record SalvageMerge(
     return droppedFromSalvage != null || droppedFromCluster != null;
   }
 
-  /**
-   * Returns the history that the rows bring, if the salvage lacks that of {@code missingRanges}.
-   */
-  public HistoryCoverage getHistoryCoverage(List<HistoryGap> missingRanges) {
-    List<HistoryGap> ranges = new ArrayList<>(missingRanges);
-    for (Fork fork : forks) {
-      for (HistoryGap range : List.copyOf(ranges)) {
-        long afterSequence = Math.max(range.afterSequence(), fork.lastCommonSequence());
-        if (range.actor() == fork.actor() && afterSequence < range.lastSequence()) {
-          ranges.add(new HistoryGap(fork.newActor(), afterSequence, range.lastSequence()));
-        }
-      }
-    }
-    return hasChanges() ? new HistoryCoverage(salvagedSequences, ranges) : HistoryCoverage.NONE;
+  /** Writes only the history rows that the cluster lacks. */
+  <E extends Exception> void writeHistoryRows(RecordSource<E> records, RowSink<E> sink) throws E {
+    records.forEachKey(
+        (key, salvaged, existing) -> {
+          Row row = HistoryRows.isRowKey(key) ? createRow(key, salvaged, existing).row() : null;
+          if (row != null) {
+            sink.addRow(row);
+          }
+        });
   }
 
   /** Returns the keys whose result depends on where in {@link #forkRanges} the copies fork. */

@@ -3,7 +3,9 @@ package io.curie.partition.state;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.runtime.SiteClock;
 import java.time.Duration;
@@ -29,11 +31,32 @@ public record WriteCommand(
             Math.ceilDiv(lagMillis, Duration.ofDays(1).toMillis()), 0, Limits.MAX_HISTORY_DAYS);
   }
 
-  /** Makes the write's history entry, if it has one, expire {@code dayCount} days later. */
-  WriteCommand extendRetention(int dayCount) {
+  /** Returns whether the write has an event time that is not behind {@code latestMillis}. */
+  boolean confirmsLatestTime(long latestMillis) {
+    Mutation.Timed timed = Mutation.findTimed(mutation);
+    return timed != null && timed.eventTimeMillis() >= latestMillis - IGNORED_LAG.toMillis();
+  }
+
+  /**
+   * Adapts a write whose {@code timestampMillis} is too early if the time is {@code latestMillis}.
+   * Its history entry expires that much later. An event time between the two may or may not be in
+   * the future, so it gets a retryable error.
+   */
+  WriteCommand adaptToLag(long timestampMillis, long latestMillis) {
+    Mutation.Timed timed = Mutation.findTimed(mutation);
+    if (timed != null
+        && timed.eventTimeMillis() > timestampMillis + IGNORED_LAG.toMillis()
+        && timed.eventTimeMillis() <= latestMillis + Mutation.Timed.MAX_LEAD.toMillis()) {
+      var error =
+          new CurieException(
+              ErrorCode.NO_QUORUM,
+              "event_time cannot be checked, because the clocks of the site's running nodes disagree");
+      return new WriteCommand(key, new Mutation.Refuse(error), null, id);
+    }
     if (!(mutation instanceof Mutation.Recorded recorded)) {
       return this;
     }
+    int dayCount = computeLagDays(timestampMillis, latestMillis);
     var extended =
         new Mutation.Recorded(
             recorded.author(), recorded.retentionDays() + dayCount, recorded.mutation());

@@ -2,7 +2,6 @@ package io.curie.partition.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.crdt.Actor;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.migration.PartitionMigration;
@@ -11,7 +10,6 @@ import io.curie.protocol.ByteWriter;
 import io.curie.records.RecordStore;
 import io.curie.storage.MemoryStorage;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class HistoryMigrationTest {
@@ -36,17 +34,6 @@ final class HistoryMigrationTest {
                 null,
                 /* version4Actors= */ List.of(2),
                 /* hiddenRowsDay= */ 0));
-  }
-
-  @Test
-  void gapOfAnInterruptedRejoinOfVersion4IsMissingOnlyInOtherSites() {
-    int actor = Actor.create(1, new Random(1));
-    var rejoined = new HistoryGap(Actor.getSalvageActor(actor), 0, 9);
-
-    assertThat(rejoined.isMissingInVersion4(1, List.of())).isFalse();
-    assertThat(rejoined.isMissingInVersion4(0, List.of())).isTrue();
-    assertThat(new HistoryGap(actor, 0, 9).isMissingInVersion4(1, List.of())).isTrue();
-    assertThat(new HistoryGap(actor, 0, 9).isMissingInVersion4(0, List.of(actor))).isFalse();
   }
 
   @Test

@@ -2,9 +2,9 @@ package io.curie.partition.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class JobSetTest {
   @Test
@@ -14,9 +14,21 @@ final class JobSetTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a larger set stands for all jobs", withExceptions = AssertionError.class)
   void lostRangeOf1025JobsExcludesALaterJob() {
     assertThat(createJobs(1025).mayContain("later")).isFalse();
+  }
+
+  @Test
+  void setsOfDifferentSizesKeepTheirJobsWhenCombined() {
+    JobSet small = JobSet.fromNames(List.of("job7", "other"));
+    JobSet large = createJobs(16_000);
+    JobSet union = small.union(large).union(JobSet.EMPTY).intersect(JobSet.ALL);
+
+    assertThat(IntStream.range(0, 16_000)).allMatch(index -> union.mayContain("job" + index));
+    assertThat(union.mayContain("other")).isTrue();
+    assertThat(IntStream.range(0, 1000)).noneMatch(index -> union.mayContain("later" + index));
+    assertThat(small.intersect(large).mayContain("job7")).isTrue();
+    assertThat(small.intersect(large).mayContain("job8")).isFalse();
   }
 
   private static JobSet createJobs(int jobCount) {

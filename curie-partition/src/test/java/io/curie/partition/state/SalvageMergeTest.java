@@ -585,7 +585,12 @@ final class SalvageMergeTest {
           merge.writeRows(
               source, row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
       finalActors.addAll(
-          RejoinPlan.create(SALVAGED_ACTOR, finalActors, VersionVector.EMPTY, List.of(merge))
+          RejoinPlan.create(
+                  SALVAGED_ACTOR,
+                  finalActors,
+                  VersionVector.EMPTY,
+                  List.of(merge),
+                  /* repairsHistory= */ false)
               .retiredActors());
       sequences = sequences.max(merge.salvagedSequences());
       return incompleteKeys;

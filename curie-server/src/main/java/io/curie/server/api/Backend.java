@@ -34,6 +34,11 @@ public interface Backend {
     return nodeMillis;
   }
 
+  /** Returns the earliest time that the site may have while its nodes' clocks disagree. */
+  default long getEarliestMillis(long nodeMillis) {
+    return correctWallMillis(nodeMillis);
+  }
+
   default BootstrapState getBootstrapState() {
     return BootstrapState.ENABLED;
   }

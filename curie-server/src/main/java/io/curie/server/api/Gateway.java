@@ -43,6 +43,10 @@ public final class Gateway {
       new Failure(
           ErrorCode.UNAUTHENTICATED,
           "bearer token is missing, unknown, expired, suspended or revoked");
+  private static final Failure CLOCKS_DISAGREE =
+      new Failure(
+          ErrorCode.NO_QUORUM,
+          "the token's expiry cannot be checked, because the clocks of the site's running nodes disagree");
   private static final Failure NO_GROUP =
       new Failure(ErrorCode.UNAUTHENTICATED, "no group of the JWT has a valid credential");
   private static final Failure NOT_READY =
@@ -154,11 +158,20 @@ public final class Gateway {
           if (credential != null) {
             onSuccess.accept(credential);
           } else {
-            Failure refusal = selectRefusal(isCurrent);
+            Failure refusal =
+                mayBeUnexpired(session, request) ? CLOCKS_DISAGREE : selectRefusal(isCurrent);
             onFailure.accept(
                 refusal.equals(UNAUTHENTICATED) && session.getUser() != null ? NO_GROUP : refusal);
           }
         });
+  }
+
+  /** Returns whether a refused token is valid by the clock of another node that may be right. */
+  private boolean mayBeUnexpired(Session session, @Nullable Request request) {
+    return findCredential(session, request) == null
+        && combineCredentials(session, request, backend.getEarliestMillis(loop.getWallMillis()))
+                .credential()
+            != null;
   }
 
   private Failure selectRefusal(boolean isCatalogCurrent) {
@@ -322,7 +335,11 @@ public final class Gateway {
   }
 
   private Combination combineCredentials(Session session, @Nullable Request request) {
-    long nowMillis = getSiteMillis();
+    return combineCredentials(session, request, getSiteMillis());
+  }
+
+  private Combination combineCredentials(
+      Session session, @Nullable Request request, long nowMillis) {
     Credential credential = backend.findCredential(session.getTokenHash(), nowMillis);
     Identity identity = credential == null ? findIdentity(session, nowMillis) : null;
     if (identity == null) {
@@ -518,7 +535,12 @@ public final class Gateway {
       if (groups.isEmpty() || !groups.equals(checkedGroups)) {
         checkedGroups = groups;
         Credential current = findCredential(session, request);
-        Failure refusal = current == null ? UNAUTHENTICATED : findPermissionRefusal(current);
+        Failure refusal;
+        if (current != null) {
+          refusal = findPermissionRefusal(current);
+        } else {
+          refusal = mayBeUnexpired(session, request) ? CLOCKS_DISAGREE : UNAUTHENTICATED;
+        }
         isTokenRefused = refusal != null;
         if (refusal != null) {
           tokenRefusal = refusal;

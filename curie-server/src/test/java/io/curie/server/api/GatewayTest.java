@@ -64,6 +64,7 @@ final class GatewayTest implements Backend {
   private List<String> tables = List.of();
   private long expiryMillis = Long.MAX_VALUE;
   private long clockCorrectionMillis;
+  private long clockDisagreementMillis;
   private boolean isCatalogFresh = true;
   private boolean isEpochReadable = true;
   private boolean isAwaitingFirstSync;
@@ -140,6 +141,20 @@ final class GatewayTest implements Backend {
     startRequest(new Request.Scan("cases", 1, null, null));
 
     assertThat(responder).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, UNAUTHENTICATED", "1, UNAUTHENTICATED", "3, NO_QUORUM"})
+  void tokenThatOnlyOneClockHasExpiredGetsARetryableError(int dayCount, ErrorCode expectedError) {
+    expiryMillis = loop.getWallMillis() - Duration.ofDays(2).toMillis();
+    clockDisagreementMillis = Duration.ofDays(dayCount).toMillis();
+
+    startRequest(new Request.Scan("cases", 1, null, null));
+    completeRefreshes(true);
+
+    assertThat(responses)
+        .map(each -> ((Response.Failure) each).code())
+        .containsExactly(expectedError);
   }
 
   @ParameterizedTest
@@ -509,6 +524,11 @@ final class GatewayTest implements Backend {
   @Override
   public long correctWallMillis(long nodeMillis) {
     return nodeMillis + clockCorrectionMillis;
+  }
+
+  @Override
+  public long getEarliestMillis(long nodeMillis) {
+    return correctWallMillis(nodeMillis) - clockDisagreementMillis;
   }
 
   @Override

@@ -51,7 +51,10 @@ record TableRecreation(
    */
   private void readFormerWrites(
       List<String> keys, Map<String, byte[]> contexts, boolean isUnused, boolean isCopy) {
-    if (!isCopy && !contexts.containsKey(Catalog.getHistoryKey(table.name()))) {
+    String historyKey = Catalog.getHistoryKey(table.name());
+    if (!isCopy
+        && !contexts.containsKey(historyKey)
+        && optionChanges.stream().noneMatch(change -> change.key().equals(historyKey))) {
       confirmDrop(keys, contexts, isUnused, List.of());
       return;
     }

@@ -89,7 +89,7 @@ public final class Catalog {
   private static final int MAX_FIELD_NAMES_LENGTH = 4096;
 
   /** Separates a record's key from the index of one of its concurrent values. */
-  private static final String VALUE_SEPARATOR = "#";
+  static final String VALUE_SEPARATOR = "#";
 
   private final long digest;
   private final Map<String, Table> tables = new LinkedHashMap<>();

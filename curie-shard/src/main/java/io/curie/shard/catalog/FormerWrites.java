@@ -1,5 +1,6 @@
 package io.curie.shard.catalog;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Fork;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.state.SalvageMerge;
@@ -10,6 +11,7 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,9 +22,16 @@ import java.util.stream.IntStream;
  * of the drop or of the creation.
  *
  * @param sequencesByPartition empty if the table has no such writes
+ * @param recreationMillis the time of a creation that did not record its sequences, like those of
+ *     format version 4, or else 0. The table was then empty, so each former write precedes a
+ *     deletion of its record from before that time.
  */
-public record FormerWrites(List<VersionVector> sequencesByPartition) {
+public record FormerWrites(List<VersionVector> sequencesByPartition, long recreationMillis) {
   static final FormerWrites NONE = new FormerWrites(List.of());
+
+  public FormerWrites(List<VersionVector> sequencesByPartition) {
+    this(sequencesByPartition, 0);
+  }
 
   static FormerWrites parse(List<Value> items) {
     var reader = new ByteReader(Base64.getDecoder().decode(items.getFirst().asString()));
@@ -36,7 +45,12 @@ public record FormerWrites(List<VersionVector> sequencesByPartition) {
       }
       vectors.add(sequences);
     }
-    return new FormerWrites(vectors);
+    return new FormerWrites(vectors, items.size() > 1 ? items.get(1).asLong() : 0);
+  }
+
+  /** Returns the definition that has only {@code recreationMillis}. */
+  static Value estimateDefinition(long recreationMillis) {
+    return Value.from(List.of(NONE.toDefinition().asList().getFirst(), recreationMillis));
   }
 
   /**

@@ -54,7 +54,7 @@ public record SystemTableReader(
     readPrefix(Catalog.getDropKey(""), _ -> true, SCAN_STEP_RECORD_COUNT)
         .forEach(
             (key, marker) -> {
-              if (!marker.equals(Catalog.RECREATED)) {
+              if (key.startsWith(Catalog.getDropKey("")) && !marker.equals(Catalog.RECREATED)) {
                 droppedTables.add(key.split("/", -1)[1]);
               }
             });
@@ -111,6 +111,17 @@ public record SystemTableReader(
   }
 
   private Map<String, Value> listDefinitions(String key, CrdtRecord record) {
-    return Catalog.listDefinitions(key, RecordBody.fromBytes(record.render(null, siteNames)));
+    Map<String, Value> definitions =
+        Catalog.listDefinitions(key, RecordBody.fromBytes(record.render(null, siteNames)));
+    String prefix = Catalog.getDropKey("");
+    if (!key.startsWith(prefix) || !Catalog.RECREATED.equals(definitions.get(key))) {
+      return definitions;
+    }
+    // The estimate counts as a concurrent definition, whose union with a recorded one ignores it.
+    return Map.of(
+        key,
+        Catalog.RECREATED,
+        Catalog.getFormerWritesKey(key.substring(prefix.length())) + Catalog.VALUE_SEPARATOR,
+        FormerWrites.estimateDefinition(record.findEarliestValueMillis()));
   }
 }

@@ -2,6 +2,8 @@ package io.curie.shard.record;
 
 import io.curie.control.api.EpochService;
 import io.curie.crdt.Restriction;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -23,7 +25,10 @@ import java.util.function.Consumer;
 public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens tokens) {
   static ReplicaRequest.HistoryScope createScope(Catalog.Table table, int partition) {
     return new ReplicaRequest.HistoryScope(
-        table.maxHistoryDays(), table.formerActors(), table.formerWrites().getSequences(partition));
+        table.maxHistoryDays(),
+        table.formerActors(),
+        table.formerWrites().getSequences(partition),
+        table.formerWrites().recreationMillis());
   }
 
   public void readHistory(Catalog.Table table, ReadHistory request, Consumer<Response> callback) {
@@ -40,26 +45,39 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
             ErrorCode.CURSOR_EXPIRED, "cursor is from version 0.3.0; read the history again");
       }
     }
-    HistoryPosition after =
+    ByteReader position =
         request.cursor() == null
             ? null
-            : ReplicaRequestHistoryPositionCodec.decode(
-                tokens.verify(
-                    scope.toByteArray(),
-                    request.cursor(),
-                    "cursor is not from this record's history, or from a token with other limits"));
+            : tokens.verify(
+                scope.toByteArray(),
+                request.cursor(),
+                "cursor is not from this record's history, or from a token with other limits");
+    HistoryPosition after =
+        position == null ? null : ReplicaRequestHistoryPositionCodec.decode(position);
+    // A cursor of format version 4 ends here.
+    VersionVector formerSequences =
+        position != null && position.hasRemaining()
+            ? VersionVector.decode(position)
+            : VersionVector.EMPTY;
     Map<String, Long> asOfMillis = siteClient.nameOtherSites(epochs.getAsOfMillis());
     Scatter.start(
         siteClient.forClient(callback),
         key.partition(),
         ReplicaReply.History.class,
         new ReplicaRequest.ReadHistoryRows(
-            key, createScope(table, key.partition()), after, request.limit()),
+            key,
+            createScope(table, key.partition()).excludeWrites(formerSequences),
+            after,
+            request.limit()),
         page -> {
           byte[] cursor = null;
           if (page.next() != null) {
             var payload = new ByteWriter();
             ReplicaRequestHistoryPositionCodec.encode(page.next(), payload);
+            VersionVector found = formerSequences.max(page.formerSequences());
+            if (found.size() > 0) {
+              found.encode(payload);
+            }
             cursor = tokens.sign(scope.toByteArray(), payload);
           }
           // A table keeps its entries after its history was turned off.

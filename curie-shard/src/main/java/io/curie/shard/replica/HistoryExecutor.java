@@ -2,6 +2,7 @@ package io.curie.shard.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
@@ -56,12 +57,20 @@ public record HistoryExecutor(
 
   private static final int MAX_REVERT_BYTES = 32 << 20;
 
-  /** The stored rows of a page, and what the replica held when it read them. */
+  /** The rows after a page that can prove a restricted token's access to those of version 4. */
+  private static final int LOOKAHEAD_ROW_COUNT = 256;
+
+  /**
+   * The stored rows of a page, and what the replica held when it read them.
+   *
+   * @param values those of the page, and then the lookahead
+   */
   private record Rows(
       CrdtRecord record,
       VersionVector sequences,
       List<String> pendingSites,
       List<byte[]> values,
+      int pageRowCount,
       long sizeBytes,
       boolean hasMore) {}
 
@@ -127,6 +136,7 @@ public record HistoryExecutor(
       List<byte[]> values = new ArrayList<>();
       long sizeBytes = 0;
       boolean hasMore;
+      int pageRowCount;
       try (StoreCursor cursor = HistoryRows.openCursor(reader, replica.getId(), key, afterId)) {
         while ((hasMore = cursor.next())
             && values.size() < request.limit()
@@ -134,30 +144,50 @@ public record HistoryExecutor(
           values.add(cursor.getValue());
           sizeBytes += values.getLast().length;
         }
+        pageRowCount = values.size();
+        boolean isReading = hasMore && limitsRecords();
+        while (isReading && sizeBytes < 2 * maxBytes) {
+          values.add(cursor.getValue());
+          sizeBytes += values.getLast().length;
+          isReading = values.size() < pageRowCount + LOOKAHEAD_ROW_COUNT && cursor.next();
+        }
       }
       return new Rows(
           record,
           replica.getSequences(),
           listIncompleteSites(replica, request.scope()),
           values,
+          pageRowCount,
           sizeBytes,
           hasMore);
     }
 
+    private boolean limitsRecords() {
+      return restriction.listMembers().stream().anyMatch(Restriction::limitsRecords);
+    }
+
     private ReplicaReply renderRows(Rows rows, long nowMillis) {
+      List<StoredWrite> writes =
+          Lists.transform(
+              rows.values(), value -> StoredWrite.fromRow(HistoryRows.decodeRow(value)));
+      // A history with gaps does not prove that a value was never discarded.
       var access =
           new HistoryAccess(
               restriction,
               rows.record(),
-              request.after() == null ? null : request.after().anchors());
+              request.after() == null ? null : request.after().anchors(),
+              rows.pendingSites().isEmpty()
+                  ? Lists.transform(writes, StoredWrite::write)
+                  : List.of());
+      var filter = new FormerWriteFilter(request.scope());
       List<HistoryEntry> entries = new ArrayList<>();
       String lastId = "";
-      for (int index = 0; index < rows.values().size() && !access.isExhausted(); index++) {
-        CrdtRecord row = HistoryRows.decodeRow(rows.values().get(index));
-        RecordedWrite write = RecordedWrite.fromRow(row);
+      for (int index = 0; index < rows.pageRowCount() && !access.isExhausted(); index++) {
+        StoredWrite stored = writes.get(index);
+        RecordedWrite write = stored.write();
         lastId = write.getId();
         HistoryEntry entry =
-            isApplied(row, rows.sequences()) && isInScope(row, request.scope())
+            isApplied(stored, rows.sequences()) && !filter.isFormer(stored)
                 ? access.render(write, siteNames)
                 : null;
         if (entry != null && write.getExpiryMillis() > nowMillis) {
@@ -168,7 +198,12 @@ public record HistoryExecutor(
           rows.hasMore() && !access.isExhausted()
               ? new HistoryPosition(lastId, access.getAnchors(rows.sequences()))
               : null;
-      return new ReplicaReply.History(entries, next, rows.pendingSites(), rows.sizeBytes());
+      Set<String> pendingSites = new LinkedHashSet<>(rows.pendingSites());
+      access.getUncertainWrites().stream()
+          .filter(write -> write.getExpiryMillis() > nowMillis)
+          .forEach(write -> pendingSites.add(Actor.getSiteName(siteNames, write.actor())));
+      return new ReplicaReply.History(
+          entries, next, filter.getFoundSequences(), List.copyOf(pendingSites), rows.sizeBytes());
     }
   }
 
@@ -186,14 +221,9 @@ public record HistoryExecutor(
         });
   }
 
-  /** Returns false for a write to a dropped table of the same name. */
-  private static boolean isInScope(CrdtRecord row, ReplicaRequest.HistoryScope scope) {
-    return !isApplied(row, scope.formerSequences());
-  }
-
   /** A restore adds its rows before its records become visible. */
-  private static boolean isApplied(CrdtRecord row, VersionVector sequences) {
-    return RecordedWrite.getDot(row).isCoveredBy(sequences);
+  private static boolean isApplied(StoredWrite stored, VersionVector sequences) {
+    return stored.dot().isCoveredBy(sequences);
   }
 
   /** Returns the sites whose history may still arrive, or is lost and would not have expired. */
@@ -201,7 +231,14 @@ public record HistoryExecutor(
     return listSites(
         Stream.concat(
             replica.getHistory().listGaps().stream(),
-            listLostRanges(replica, scope, /* job= */ null).stream()));
+            omitFormerRanges(listLostRanges(replica, scope, /* job= */ null), scope).stream()));
+  }
+
+  private static List<HistoryGap> omitFormerRanges(
+      List<HistoryGap> ranges, ReplicaRequest.HistoryScope scope) {
+    return ranges.stream()
+        .filter(range -> range.lastSequence() > scope.formerSequences().get(range.actor()))
+        .toList();
   }
 
   /**
@@ -217,7 +254,6 @@ public record HistoryExecutor(
     return history.listMissingActorsSince(firstDay, job).stream()
         .filter(actor -> !scope.formerActors().contains(actor))
         .map(actor -> requireNonNull(history.findMissingRange(actor)))
-        .filter(range -> range.lastSequence() > scope.formerSequences().get(range.actor()))
         .toList();
   }
 
@@ -262,7 +298,8 @@ public record HistoryExecutor(
     var losses =
         new LostRanges(
             listLostRanges(replica, request.scope(), /* job= */ null),
-            listLostRanges(replica, request.scope(), request.job()));
+            omitFormerRanges(
+                listLostRanges(replica, request.scope(), request.job()), request.scope()));
     StoreSnapshot snapshot = store.openSnapshot();
     call.addCleanup(snapshot::close);
     int maxEntryCount =
@@ -298,6 +335,7 @@ public record HistoryExecutor(
       List<StoredWrite> history = new ArrayList<>();
       long sizeBytes = 0;
       int writeCount = 0;
+      var filter = new FormerWriteFilter(request.scope());
       String lastId = "";
       try (StoreCursor cursor = HistoryRows.openCursor(reader, partition, key, null)) {
         while (writeCount < MAX_REVERT_WRITE_COUNT
@@ -307,10 +345,10 @@ public record HistoryExecutor(
           var stored = StoredWrite.fromRow(row);
           sizeBytes += row.getSizeBytes();
           lastId = stored.write().getId();
-          if (!isInScope(row, request.scope())) {
+          if (filter.isFormer(stored)) {
             // A write to the dropped table is not the job's, but can be concurrent with it.
             history.add(new StoredWrite(stored.write().withoutJob(), stored.dot()));
-          } else if (isApplied(row, sequences)) {
+          } else if (isApplied(stored, sequences)) {
             history.add(stored);
             writeCount++;
           }
@@ -331,13 +369,23 @@ public record HistoryExecutor(
                 "the record has over %d writes or %d bytes of history since the job's first write"
                     .formatted(MAX_REVERT_WRITE_COUNT, MAX_REVERT_BYTES)));
       } else if (history.stream().anyMatch(stored -> stored.write().belongsTo(request.job()))) {
-        losses.all().stream()
-            .filter(range -> mayHaveLaterEdit(range, history, request.job()))
-            .forEach(unobservedRanges::add);
         CrdtRecord record = RecordStore.read(reader, partition, key);
-        results.add(
+        RevertPlanner.Result plan =
             RevertPlanner.planRevert(
-                key.getKey(), record, history, request.job(), sequences, maxEntryCount));
+                key.getKey(), record, history, request.job(), sequences, maxEntryCount);
+        List<HistoryGap> lostEdits =
+            losses.all().stream()
+                .filter(range -> mayHaveBlockingEdit(range, record, history, request.job(), plan))
+                .toList();
+        unobservedRanges.addAll(lostEdits);
+        results.add(
+            lostEdits.isEmpty()
+                ? plan
+                : RevertPlanner.fail(
+                    key.getKey(),
+                    ErrorCode.NOT_FOUND,
+                    "the record is not reverted: some history of %s is lost, and may have had a later edit of it"
+                        .formatted(String.join(", ", listSites(lostEdits.stream())))));
       }
     }
     var encoded = new ByteWriter().writeList(results, RevertPlannerResultCodec::encode);
@@ -356,12 +404,27 @@ public record HistoryExecutor(
     return new ReplicaReply.Reverts(results, key, omission, encoded.size());
   }
 
-  /** Returns whether a write of {@code job} in {@code history} has not observed {@code range}. */
-  private static boolean mayHaveLaterEdit(HistoryGap range, List<StoredWrite> history, String job) {
-    var lastDot = new Dot(range.actor(), range.lastSequence());
-    return history.stream()
-        .map(StoredWrite::write)
-        .anyMatch(write -> write.belongsTo(job) && !write.hasObserved(lastDot));
+  /**
+   * Returns whether {@code range} may have an edit that would change {@code plan}, and that a write
+   * of {@code job} in {@code history} has not observed.
+   */
+  private static boolean mayHaveBlockingEdit(
+      HistoryGap range,
+      CrdtRecord record,
+      List<StoredWrite> history,
+      String job,
+      RevertPlanner.Result plan) {
+    // An edit that has removed only what the job had removed leaves no trace in the frontier.
+    long lastSequence =
+        plan.restoresValues()
+            ? range.lastSequence()
+            : Math.min(range.lastSequence(), record.getFrontier().get(range.actor()));
+    return plan.mutation() != null
+        && lastSequence > range.afterSequence()
+        && history.stream()
+            .map(StoredWrite::write)
+            .filter(write -> write.belongsTo(job))
+            .anyMatch(write -> !write.hasObserved(new Dot(range.actor(), lastSequence)));
   }
 
   private static ReplicaReply createUnreadable(int partition) {

@@ -356,11 +356,17 @@ public interface ReplicaReply {
   @Tag(100)
   record ChangedKeys(BackupChanges changes) implements ReplicaReply {}
 
-  /** A page of a history. {@code pendingSites} are those whose history the partition may lack. */
+  /**
+   * A page of a history.
+   *
+   * @param formerSequences the record's writes that the page has found to be to a dropped table
+   * @param pendingSites those whose entries the page may lack
+   */
   @Tag(120)
   record History(
       List<HistoryEntry> entries,
       ReplicaRequest.@Nullable HistoryPosition next,
+      VersionVector formerSequences,
       List<String> pendingSites,
       long sizeBytes)
       implements ReplicaReply {

@@ -364,12 +364,20 @@ public sealed interface ReplicaRequest {
    * @param retentionDays the table's longest {@code history_days}, or 0 if that is unknown
    * @param formerActors the incarnations that had ended before the table was created
    * @param formerSequences the partition's writes that were to a dropped table
+   * @param recreationMillis see {@link io.curie.shard.catalog.FormerWrites}
    */
   @Encoded
   record HistoryScope(
       int retentionDays,
       List<@Encoded.Signed Integer> formerActors,
-      VersionVector formerSequences) {}
+      VersionVector formerSequences,
+      @Encoded.Signed long recreationMillis) {
+    /** Returns this scope without {@code sequences}. */
+    public HistoryScope excludeWrites(VersionVector sequences) {
+      return new HistoryScope(
+          retentionDays, formerActors, formerSequences.max(sequences), recreationMillis);
+    }
+  }
 
   /** Reads what each of {@code partitions} has applied; {@link ReplicaReply.Sequences}. */
   @Tag(122)
