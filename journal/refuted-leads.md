@@ -35,3 +35,8 @@ These suspicions were examined, and are no bugs.
 ## Paged queries
 
 - A query can miss or repeat a key that its site has shown as deleted between two pages, but such a key does not match throughout, so no promise covers it. A key whose delete and creation become visible together is listed once; see `MovedKeyTest.keysThatAnotherSiteRecreatesInASplitAreListedOnce`.
+
+## History and clocks
+
+- By the code, `as_of` claims no later write if a coordinator's own clock is wrong, because the recipient takes the earlier of the two sites' times, as the manual says.
+- An unconfirmed node cannot tell whether its clock or its peer's is wrong, so only the longer retention loses no entry; the manual says so, and such an entry's `time` is that of its node.

@@ -4,7 +4,6 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.Value;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +12,6 @@ import java.util.List;
  * The rules of a {@link Mutation.Timed}. Logs are replayed through them, so they must never change.
  */
 final class EventTimes {
-  /** A value from the future would hide and refuse all others until then. */
-  private static final Duration MAX_LEAD = Duration.ofMinutes(30);
-
   private EventTimes() {}
 
   /**
@@ -27,10 +23,10 @@ final class EventTimes {
   static Stamp createStamp(
       CrdtRecord record, Mutation.Timed mutation, boolean followsRead, Stamp wallStamp) {
     long timeMillis = mutation.eventTimeMillis();
-    if (timeMillis > wallStamp.timestampMillis() + MAX_LEAD.toMillis()) {
+    if (timeMillis > wallStamp.timestampMillis() + Mutation.Timed.MAX_LEAD.toMillis()) {
       throw CurieException.invalidRequest(
           "event_time is more than %d minutes in the future; check its time zone"
-              .formatted(MAX_LEAD.toMinutes()));
+              .formatted(Mutation.Timed.MAX_LEAD.toMinutes()));
     }
     boolean isVersion4 = mutation.edit().rules().isBeforeVersion5();
     long flags = Stamp.EVENT_TIME_BIT | (isVersion4 ? 0 : Stamp.ORDERS_TYPES_BIT);

@@ -1,6 +1,5 @@
 package io.curie.shard.catalog;
 
-import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Fork;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.state.SalvageMerge;
@@ -11,7 +10,6 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
