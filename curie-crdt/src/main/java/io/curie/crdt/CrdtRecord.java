@@ -120,15 +120,6 @@ public final class CrdtRecord {
     return fragmentList != null;
   }
 
-  /** Returns the earliest time of a register's value, or 0 if the record has none. */
-  public long findEarliestValueMillis() {
-    return openReader().listAll().stream()
-        .filter(entry -> entry.pathLength() > 0 && entry.getKind() == EntryKey.REGISTER)
-        .mapToLong(entry -> entry.stamp().getTimeMillis())
-        .min()
-        .orElse(0);
-  }
-
   /** Returns whether there is nothing to store. */
   public boolean isEmpty() {
     return length == 0;

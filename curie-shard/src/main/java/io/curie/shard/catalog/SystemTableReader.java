@@ -2,6 +2,7 @@ package io.curie.shard.catalog;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.ValueTimes;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
@@ -122,6 +123,6 @@ public record SystemTableReader(
         key,
         Catalog.RECREATED,
         Catalog.getFormerWritesKey(key.substring(prefix.length())) + Catalog.VALUE_SEPARATOR,
-        FormerWrites.estimateDefinition(record.findEarliestValueMillis()));
+        FormerWrites.estimateDefinition(ValueTimes.findEarliestMillis(record)));
   }
 }
