@@ -11,7 +11,6 @@ import io.curie.partition.catchup.Row;
 import io.curie.partition.history.HistoryMessage;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.ReadHistory;
@@ -23,10 +22,8 @@ import io.curie.protocol.RevertPage;
 import io.curie.protocol.RevertResult;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.records.HistoryRows;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class HistoryScenarioTest {
+final class HistoryScenarioTest extends HistoryScenario {
   private static final String MARKER = "q7Zr1xKw93Lm";
-  private static final String JOB = "recode";
-
-  private ScriptedCluster sites;
 
   @Test
   void historyFollowsTheRecordsOfACatchUp() {
@@ -695,65 +689,5 @@ final class HistoryScenarioTest {
     sites.runSeconds(10);
     assertThat(readHistory(1, "hot").pendingSites()).containsExactly("site0");
     return backup;
-  }
-
-  private void startSites(int siteCount) {
-    sites = new ScriptedCluster(1, siteCount, ScriptedCluster.SMALL_BOUNDS);
-    sites.call(0, new Request.PutTable(TABLE, null, null, 1));
-    sites.runSeconds(2);
-  }
-
-  private Runnable dropHistoryMessages() {
-    return sites
-        .cluster
-        .getNetwork()
-        .addFault(new SimulatedNetwork.LinkFault((_, _) -> true, HistoryMessage.class, 1, 0, 0, 0));
-  }
-
-  private void writeDuringSplit(String key, int writeCount) {
-    Runnable heal =
-        sites.cluster.getNetwork().cut((from, to) -> (from.site() == 0) != (to.site() == 0));
-    for (int index = 0; index < writeCount; index++) {
-      write(0, key, JOB, Update.builder().increment("count", 1));
-    }
-    sites.runSeconds(5);
-    heal.run();
-  }
-
-  private void write(int site, String key, String job, Update.Builder update) {
-    var request = new Request.UpdateRecord(TABLE, key, update.build(), null);
-    assertThat(sites.call(site, new Attribution(null, job).applyTo(request)))
-        .isInstanceOf(Response.Written.class);
-  }
-
-  private List<RevertResult> revert(int site, boolean isDryRun) {
-    List<RevertResult> results = new ArrayList<>();
-    byte[] cursor = null;
-    do {
-      var page =
-          (RevertPage) sites.call(site, new RevertJob(TABLE, JOB, isDryRun, null, 12, cursor));
-      results.addAll(page.results());
-      cursor = page.cursor();
-    } while (cursor != null);
-    return results;
-  }
-
-  private HistoryPage readHistory(int site, String key) {
-    return (HistoryPage) sites.call(site, new ReadHistory(TABLE, key, 1000, null));
-  }
-
-  private List<HistoryEntry> awaitHistory(int site, String key) {
-    new SiteOperator(sites, site)
-        .waitUntil(
-            _ ->
-                sites.call(site, new ReadHistory(TABLE, key, 1, null)) instanceof HistoryPage page
-                    && page.isComplete());
-    return readHistory(site, key).entries();
-  }
-
-  private long countRows(int site) {
-    return sites.listRows(site, StoreTable.RECORDS).stream()
-        .filter(row -> row.contains(HistoryRows.getTable(TABLE)))
-        .count();
   }
 }
