@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.crdt.RecordKey;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.partition.state.BatchCommand;
@@ -89,6 +90,17 @@ final class BatchWorkload {
     pendingParts.stream()
         .filter(part -> part.site == site && part.wipeCount == cluster.getWipeCount(site))
         .forEach(part -> part.isInImage = true);
+  }
+
+  /** A rejoin may list {@code key} as inexact only if a batch of it ran in an image. */
+  void checkInexactKey(RecordKey key) {
+    if (!key.getTable().equals(Schema.TABLE)
+        || Stream.concat(
+                history.listUpdates(key.getKey()).stream(),
+                history.listDeletes(key.getKey()).stream())
+            .noneMatch(write -> write.isInImage)) {
+      throw new Violation("rejoin", "key=" + key + " is listed, but no image had a batch of it");
+    }
   }
 
   void startBatch(SiteClient client, String firstKey) {

@@ -2,11 +2,14 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Requirement;
@@ -77,6 +80,10 @@ final class History {
 
   List<Write> listUpdates(String key) {
     return getKey(key).updates;
+  }
+
+  List<Write> listDeletes(String key) {
+    return getKey(key).deletes;
   }
 
   /** Forgets what {@code site} has shown. What no other site has shown may be lost. */
@@ -230,6 +237,33 @@ final class History {
   /** Returns whether any site has received an erasure of {@code key}. */
   boolean mayBeErased(String key) {
     return getKey(key).deletes.stream().anyMatch(write -> write.kind == Write.Kind.ERASE);
+  }
+
+  /** Returns whether the site of {@code read} can have applied any erasure after its start. */
+  boolean mayPrecedeErasure(Read read) {
+    return listPossibleLaterWrites(read).anyMatch(write -> write.kind == Write.Kind.ERASE);
+  }
+
+  /**
+   * Returns a bound on the changes of the status that one partition can have applied in the site of
+   * {@code read} after its start.
+   */
+  int countPossibleStatusChanges(Read read) {
+    int partitionCount = cluster.getSettings().partitionCount();
+    Multiset<Integer> partitions = HashMultiset.create();
+    listPossibleLaterWrites(read)
+        .filter(write -> write.kind != Write.Kind.UPDATE || editsStatus(write, FieldEdit.class))
+        .forEach(
+            write ->
+                partitions.add(Partitioner.getPartition(Schema.TABLE, write.key, partitionCount)));
+    return partitions.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0);
+  }
+
+  private Stream<Write> listPossibleLaterWrites(Read read) {
+    long[] heardNanos = cluster.getNetwork().getHeardNanos(read.site());
+    return writes.stream()
+        .filter(write -> !write.isRejected && !read.visible().isDurable(write))
+        .filter(write -> write.isKnownTo(heardNanos));
   }
 
   /** Returns whether the site of {@code read} had shown an erasure of {@code key} at its start. */

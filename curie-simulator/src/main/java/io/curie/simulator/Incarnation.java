@@ -3,15 +3,19 @@ package io.curie.simulator;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The history of one incarnation of a site, as far as it decides which refusals are allowed. */
 final class Incarnation {
   private final Set<ByteBuffer> issuedTokens = new HashSet<>();
+  private final Map<Integer, Long> lastRefillNanos = new HashMap<>();
   private long openNanos;
   private long lastGracefulStopNanos = Long.MIN_VALUE;
+  private long lastMembershipChangeNanos = Long.MIN_VALUE;
 
   Incarnation(boolean awaitsFirstSync) {
     openNanos = awaitsFirstSync ? Long.MAX_VALUE : 0;
@@ -40,6 +44,22 @@ final class Incarnation {
 
   boolean hasStoppedNodeSince(long sinceNanos) {
     return lastGracefulStopNanos >= sinceNanos;
+  }
+
+  void recordRefill(int nodeId, long nowNanos) {
+    lastRefillNanos.put(nodeId, nowNanos);
+  }
+
+  boolean hasRefilledSince(int nodeId, long sinceNanos) {
+    return lastRefillNanos.getOrDefault(nodeId, Long.MIN_VALUE) >= sinceNanos;
+  }
+
+  void recordMembershipChange(long nowNanos) {
+    lastMembershipChangeNanos = nowNanos;
+  }
+
+  boolean hasChangedMembershipSince(long sinceNanos) {
+    return lastMembershipChangeNanos >= sinceNanos;
   }
 
   boolean hasForeignVersion(Request request) {

@@ -62,10 +62,12 @@ final class MembershipChanges {
       pendingCounts[site]--;
       return;
     }
+    Incarnation incarnation = cluster.getIncarnation(site);
     cluster.submit(
         site,
         request,
         response -> {
+          incarnation.recordMembershipChange(cluster.getEvents().getNowNanos());
           cluster.log(() -> "site" + site + " " + request + " -> " + response);
           if (response instanceof Response.Admin && cluster.getWipeCount(site) == wipeCount) {
             pendingCounts[site]--;

@@ -24,8 +24,8 @@ final class QueryChecker {
   /** A query misses no change older than this. */
   private static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The workload can overflow a smaller term history during one query. */
-  private static final long MIN_LASTING_HISTORY_BYTES = 16 << 10;
+  /** The size of one change in the term history, according to docs/queries.md. */
+  private static final long CHANGE_BYTES = 80;
 
   /** One value of an indexed field. */
   private record Term(String index, FieldPath field, Value value) {
@@ -135,7 +135,10 @@ final class QueryChecker {
     return settledKeys;
   }
 
-  /** A query of all statuses, whose keys move between its pages. Only a fault may expire it. */
+  /**
+   * A query of all statuses, whose keys move between its pages. Only refills or a full history may
+   * expire it.
+   */
   private final class SlowPages {
     final SiteClient client;
     final History.Read read;
@@ -155,11 +158,12 @@ final class QueryChecker {
             if (response instanceof Response.QueryPage page) {
               receivePage(page);
             } else if (((Response.Failure) response).code() == ErrorCode.CURSOR_EXPIRED
-                && client.getTermHistoryBytes() >= MIN_LASTING_HISTORY_BYTES
-                && client.hasKeptAllNodesSince(read.startNanos())) {
+                && client.getTermHistoryBytes()
+                    > CHANGE_BYTES * history.countPossibleStatusChanges(read)
+                && !client.mayHaveRefilledPartition(read.startNanos())) {
               throw new Violation(
                   "index",
-                  "the cursor of site=%d from %.3f s expired without a fault: %s"
+                  "the cursor of site=%d from %.3f s expired, although its terms had to be retained: %s"
                       .formatted(read.site(), read.startNanos() / 1e9, response));
             }
           });

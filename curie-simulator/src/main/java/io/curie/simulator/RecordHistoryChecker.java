@@ -229,7 +229,28 @@ final class RecordHistoryChecker {
         missing.add(write);
       }
     }
+    if (pendingSites.isEmpty() && !history.mayBeErased(key)) {
+      checkDeletes(read, key, listed);
+    }
     return missing;
+  }
+
+  /** A delete has an entry if it has removed an update. */
+  private void checkDeletes(History.Read read, String key, Set<Write> listed) {
+    if (history.listDeletes(key).stream().anyMatch(delete -> delete.mayBeLost)) {
+      return;
+    }
+    for (Write update : history.listUpdates(key)) {
+      if (read.visible().isDurable(update)
+          && read.visible().isDeleted(update)
+          && listed.stream()
+              .noneMatch(write -> write.kind == Write.Kind.DELETE && write.mayObserve(update))) {
+        throw new Violation(
+            "history",
+            "the delete of %s is missing in site=%d key=%s writes=%s"
+                .formatted(update, read.site(), key, listed));
+      }
+    }
   }
 
   private void checkErasure(int site, History.Read read, String key) {

@@ -32,6 +32,7 @@ final class SimulatedNode {
   private final RandomSource random;
   private final List<ShardProcess> processes = new ArrayList<>();
   private List<ShardDisk> disks = List.of();
+  private long startNanos;
   private long clockOffsetMillis;
   private long syncNanos;
   private long minWorkerNanos;
@@ -70,6 +71,10 @@ final class SimulatedNode {
     return !processes.isEmpty();
   }
 
+  boolean hasRunSince(long sinceNanos) {
+    return isRunning() && startNanos < sinceNanos;
+  }
+
   boolean acceptsRequests() {
     return isRunning() && !isRestarting;
   }
@@ -98,6 +103,7 @@ final class SimulatedNode {
   void start() {
     isDiskFailing = false;
     for (int shard = processes.size(); shard < disks.size() && !isDecommissioned; shard++) {
+      startNanos = cluster.getEvents().getNowNanos();
       ShardDisk disk = disks.get(shard);
       var address = new Address(site, id, shard);
       processes.add(new ShardProcess(cluster, this, address, disk.log(), disk.storage()));

@@ -1,9 +1,11 @@
 package io.curie.simulator;
 
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,7 @@ final class Simulation {
     operations = new SiteOperations(cluster, history, faults, workload, this::recordWipe);
     cluster.getNetwork().addObserver(new TransitionDetector(cluster, this::disturbTransition));
     cluster.getNetwork().addObserver(new SealChecker(cluster));
+    cluster.getNetwork().addObserver(this::observeRefill);
   }
 
   /** Adds a job and its reverts to the workload, which gives the seed another run. */
@@ -166,6 +169,14 @@ final class Simulation {
     }
     history.checkBatches(read, keys, result.records());
     history.checkRecords(read, keys, result.records());
+  }
+
+  private void observeRefill(Address source, Address destination, Message message) {
+    if (message instanceof GroupMessage.SnapshotOffer) {
+      cluster
+          .getIncarnation(source.site())
+          .recordRefill(destination.node(), cluster.getEvents().getNowNanos());
+    }
   }
 
   private void disturbTransition(Address shard) {

@@ -66,10 +66,31 @@ final class SiteClient {
     return faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
   }
 
-  /** Like {@link #isHealthySince}, but a planned restart counts too. */
-  boolean hasKeptAllNodesSince(long startNanos) {
-    return isHealthySince(startNanos)
-        && !incarnation.hasStoppedNodeSince(startNanos - RECOVERY_TIME.toNanos());
+  /**
+   * Returns whether two replicas of a partition may lack a snapshot from {@code startNanos}. A
+   * replica that lags in a fault can skip the snapshot's opening by a refill.
+   */
+  boolean mayHaveLostSnapshot(long startNanos) {
+    long sinceNanos = startNanos - RECOVERY_TIME.toNanos();
+    boolean isHealthy = isHealthySince(startNanos);
+    long nodeCount =
+        cluster.getNodes(site).stream()
+            .filter(
+                node ->
+                    !node.hasRunSince(startNanos)
+                        || (!isHealthy && incarnation.hasRefilledSince(node.getId(), sinceNanos)))
+            .count();
+    return nodeCount >= 2 || incarnation.hasChangedMembershipSince(sinceNanos);
+  }
+
+  /** Returns whether each reachable replica of a partition may be refilled since that time. */
+  boolean mayHaveRefilledPartition(long startNanos) {
+    long sinceNanos = startNanos - RECOVERY_TIME.toNanos();
+    long nodeCount =
+        cluster.getNodes(site).stream()
+            .filter(node -> incarnation.hasRefilledSince(node.getId(), sinceNanos))
+            .count();
+    return nodeCount >= (isHealthySince(startNanos) ? 3 : 2);
   }
 
   /** Returns the size of the former terms that each index keeps in each partition. */

@@ -418,7 +418,7 @@ final class SiteOperations {
 
   private void mergeSalvages(List<Integer> sites, List<Backups.Salvage> salvages) {
     for (int index = 0; index < sites.size(); index++) {
-      backups.rejoin(sites.get(index), salvages.get(index));
+      backups.rejoin(sites.get(index), salvages.get(index), workload.getBatches()::checkInexactKey);
     }
   }
 

@@ -99,10 +99,10 @@ final class SnapshotChecker {
             } else if (failure.code() == ErrorCode.SNAPSHOT_EXPIRED) {
               boolean readsIndex =
                   request instanceof Request.Query || request instanceof Request.Count;
-              if (readsIndex && keys.stream().anyMatch(history::mayBeErased)) {
+              if (readsIndex && history.mayPrecedeErasure(read)) {
                 scheduleRead();
-              } else if (client.hasKeptAllNodesSince(read.startNanos())) {
-                throw createViolation("expired without a fault: " + failure);
+              } else if (!client.mayHaveLostSnapshot(read.startNanos())) {
+                throw createViolation("expired, although two replicas had to have it: " + failure);
               }
             }
           });

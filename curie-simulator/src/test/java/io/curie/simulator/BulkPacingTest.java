@@ -38,10 +38,10 @@ final class BulkPacingTest {
     startLoad();
     int normalCount = countWrites(1);
     nodes.get(2).setCpuSlowdown(4);
-    int slowCount = countWrites(5);
+    int slowCount = countWrites(15);
 
     assertThat(snapshotOfferCount).isZero();
-    assertThat(slowCount / 5).isGreaterThan(normalCount / 5);
+    assertThat(slowCount / 15).isGreaterThan(normalCount / 5);
   }
 
   @Test

@@ -83,12 +83,14 @@ final class InterruptedBatchTest extends RejoinTestBase {
   /** The restored site completes a partly committed batch. That counts unless the original does. */
   @ParameterizedTest
   @CsvSource({
-    "LAST_PREPARE, true",
-    "FIRST_COMMIT, true",
-    "DURABLE_COMMIT, true",
-    "DURABLE_COMMIT, false"
+    "LAST_PREPARE, true, 3",
+    "FIRST_COMMIT, true, 3",
+    "FIRST_COMMIT, false, 2",
+    "DURABLE_COMMIT, true, 3",
+    "DURABLE_COMMIT, false, 3"
   })
-  void batchThatRunsInTheImageOfARollbackAppliesOnce(Step step, boolean isReplicated) {
+  void batchThatRunsInTheImageOfARollbackAppliesOnce(
+      Step step, boolean isReplicated, long expectedCount) {
     assertThat(sites.call(1, script.createIncrements(null)))
         .isInstanceOf(Response.BulkResults.class);
     sites.awaitQuiescence();
@@ -109,7 +111,7 @@ final class InterruptedBatchTest extends RejoinTestBase {
     for (int count = 0; count < 2; count++) {
       backups.rejoin(1, salvage);
       sites.awaitConvergence();
-      assertThat(script.readCounts(0)).containsOnly(3L);
+      assertThat(script.readCounts(0)).containsOnly(expectedCount);
     }
   }
 

@@ -18,9 +18,11 @@ import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -90,6 +92,37 @@ final class MovedKeyTest {
 
     assertThat(hasCatchUp).isTrue();
     verifyOriginalOrder(queries);
+  }
+
+  /** A key matches throughout if one admission has both its delete and its creation. */
+  @ParameterizedTest(name = "splitSeconds={0}")
+  @ValueSource(ints = {0, 5})
+  void keysThatAnotherSiteRecreatesInASplitAreListedOnce(int splitSeconds) {
+    startCluster(1, 2, 1 << 20);
+    List<PagedQuery> queries = startQueries();
+    AtomicBoolean hasCatchUp = observeCatchUps();
+    sites.isolate(0);
+    sites.runSeconds(splitSeconds);
+    KEYS.forEach(key -> sites.call(1, new Request.DeleteRecord(TABLE, key, null, null)));
+    reverseTerms(1);
+    sites.runSeconds(0.2);
+
+    sites.heal();
+    Set<String> presentKeys = new HashSet<>(KEYS);
+    for (int step = 0; step < 1000; step++) {
+      var read = (Response.Records) sites.call(0, new Request.MultiGet(TABLE, KEYS, null));
+      IntStream.range(0, KEYS.size())
+          .filter(index -> read.records().get(index) == null)
+          .forEach(index -> presentKeys.remove(KEYS.get(index)));
+      sites.runSeconds(0.001);
+    }
+    sites.awaitQuiescence();
+
+    assertThat(hasCatchUp.get()).isEqualTo(splitSeconds > 0);
+    assertThat(presentKeys).isNotEmpty();
+    for (PagedQuery query : queries) {
+      assertThat(query.readRest(0)).containsOnlyOnceElementsOf(presentKeys);
+    }
   }
 
   @ParameterizedTest(name = "seed={0}")

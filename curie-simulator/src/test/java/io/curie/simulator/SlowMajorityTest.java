@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Tuning;
@@ -32,21 +33,27 @@ final class SlowMajorityTest {
   /** The topology does not name a stalling leader, so this finds the senders of appends. */
   private Set<Integer> observeLeaderNodes() {
     Set<Integer> nodeIds = new HashSet<>();
+    Set<Integer> groupIds = new HashSet<>();
     Runnable removeObserver =
         sites
             .cluster
             .getNetwork()
             .addObserver(
                 (source, _, message) -> {
-                  if (source.site() == 0
-                      && message instanceof GroupMessage.Batch batch
-                      && batch.envelopes().stream()
-                          .anyMatch(envelope -> envelope.message() instanceof RaftMessage.Append)) {
-                    nodeIds.add(source.node());
+                  if (source.site() == 0 && message instanceof GroupMessage.Batch batch) {
+                    batch.envelopes().stream()
+                        .filter(envelope -> envelope.message() instanceof RaftMessage.Append)
+                        .forEach(
+                            envelope -> {
+                              nodeIds.add(source.node());
+                              groupIds.add(envelope.groupId());
+                            });
                   }
                 });
     sites.runSeconds(2);
     removeObserver.run();
+    groupIds.remove(GroupHost.CONTROL_GROUP);
+    assertThat(groupIds).hasSize(sites.cluster.getSettings().partitionCount());
     return nodeIds;
   }
 
