@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code curie check} for about two rounds of faults, on five sites of three processes. */
 @Timeout(900)
@@ -51,6 +53,21 @@ final class HistoryCheckTest {
                   .formatted(directory));
       assertThat(result.exitCode()).as("%s%s", result.errors(), result.output()).isZero();
       assertThat(result.output()).containsPattern("REVERT +[1-9]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site_failover", "site_drain"})
+  void clientLeavesASiteAndReturns(
+      String fault, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    try (DevCluster cluster = DevCluster.create(directory, ClusterShape.of(2, 3))) {
+      cluster.start(RunOptions.SMALL);
+      CommandResult result =
+          CommandResult.execute(
+              "check -d %s --seed 1 --duration 15 --clients 1 --faults %s"
+                  .formatted(directory, fault));
+      assertThat(result.exitCode()).as("%s%s", result.errors(), result.output()).isZero();
+      assertThat(result.output()).containsPattern("SITE_FAILOVER +[1-9]");
     }
   }
 }

@@ -23,7 +23,7 @@ final class BatchWorkload {
         groups.add(group);
         session.send(createBatch(keys, session.createUniqueValue(), session.draw(8) == 0));
       }
-      case 2 -> session.send(createMultiGet(keys));
+      case 2 -> session.send(createMultiGet(keys).with("/omit_context", session.draw(2) == 0));
       default -> {
         for (String key : keys) {
           session.send(Call.of(Call.Kind.GET, Table.BATCHES, key));

@@ -31,7 +31,10 @@ final class CausalWorkload {
     if (session.draw(4) == 0) {
       List<String> keys =
           Stream.generate(() -> drawKey(session)).limit(MULTI_GET_KEY_COUNT).distinct().toList();
-      session.send(Call.of(Call.Kind.MULTI_GET, Table.CAUSAL, "").with("/keys", keys));
+      session.send(
+          Call.of(Call.Kind.MULTI_GET, Table.CAUSAL, "")
+              .with("/keys", keys)
+              .with("/omit_context", session.draw(2) == 0));
     } else {
       readCauses(session, drawKey(session));
     }
@@ -58,7 +61,10 @@ final class CausalWorkload {
   private Reply readCauses(CheckSession session, String firstKey) throws InterruptedException {
     String key = firstKey;
     for (int depth = 1; ; depth++) {
-      Reply read = session.send(Call.of(Call.Kind.GET, Table.CAUSAL, key));
+      Reply read =
+          session.send(
+              Call.of(Call.Kind.GET, Table.CAUSAL, key)
+                  .with("/omit_context", session.draw(4) == 0));
       lastKeysByClient.put(session.getId(), key);
       if (!read.hasRecord() || depth == MAX_CAUSE_DEPTH || session.draw(3) == 0) {
         return read;

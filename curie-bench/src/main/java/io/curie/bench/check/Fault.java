@@ -5,22 +5,23 @@ import java.util.List;
 /**
  * An interval during which a fault had an effect, on the clock of the {@link Operation}s.
  *
- * @param sites one site, or for {@link Effect#SEPARATED} a group with no link to any other site
+ * @param sites the affected sites, or for {@link Effect#SEPARATED} a group with no link to any
+ *     other site
  */
 record Fault(Effect effect, List<Integer> sites, long startMicros, long endMicros) {
   /** What a checker may conclude. */
   enum Effect {
     /** Nothing crosses between {@code sites} and the other sites. */
     SEPARATED,
-    /**
-     * Nodes of the site are stopped, wiped or replaced, so its snapshots and cursors may expire.
-     */
-    NODE_FAULT,
+    /** One node of the site restarts, and so loses its snapshots. */
+    NODE_RESTART,
+    /** Several nodes of the site restart or are replaced, so its snapshots may expire. */
+    REPLICA_LOSS,
     /** The site may refuse requests. */
     MAJORITY_AT_RISK,
     /** The site must not acknowledge a write. */
     NO_MAJORITY,
-    /** The site gets a new incarnation, so the cursors of its change feed expire. */
+    /** The site gets a new incarnation, so its cursors expire. */
     REBUILT,
     /** The site has empty disks and no link, so it must not serve any request. */
     AWAITING_SYNC

@@ -67,11 +67,7 @@ final class FaultScheduler {
     for (int round = 1; recorder.getMicros() < endMicros; round++) {
       Thread.sleep(random.nextInt(3000));
       if (!siteOperations.isEmpty() && (round % 3 == 1 || nodeFaults.isEmpty())) {
-        long startMicros = recorder.getMicros();
         runSiteOperation(drawFault(operationQueue, siteOperations));
-        for (int site = 0; site < siteCount; site++) {
-          recorder.addFault(Fault.Effect.NODE_FAULT, List.of(site), startMicros);
-        }
       }
       List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
       List<Parallel.Action> tasks = new ArrayList<>();
@@ -83,7 +79,11 @@ final class FaultScheduler {
             () -> {
               long startMicros = recorder.getMicros();
               siteFault.inject(kind).ifPresent(failovers::add);
-              recorder.addFault(Fault.Effect.NODE_FAULT, List.of(site), startMicros);
+              if (kind == FaultKind.KILL || kind == FaultKind.WIPE) {
+                recorder.addFault(Fault.Effect.NODE_RESTART, List.of(site), startMicros);
+              } else if (kind != FaultKind.PAUSE) {
+                recorder.addFault(Fault.Effect.REPLICA_LOSS, List.of(site), startMicros);
+              }
             });
       }
       boolean cutsLinks = !linkFaults.isEmpty() && round % 3 != 0;
@@ -96,15 +96,19 @@ final class FaultScheduler {
 
   private void runSiteOperation(FaultKind kind) throws IOException, InterruptedException {
     int site = random.nextInt(siteCount);
+    long startMicros = recorder.getMicros();
     if (kind == FaultKind.SITE_FAILOVER || kind == FaultKind.SITE_DRAIN) {
       new SiteOutage(cluster, site, http, recorder, findings).run(kind);
-      return;
+    } else {
+      new SiteOperation(cluster, site, http, recorder, findings).run(kind);
     }
-    new SiteOperation(cluster, site, http, recorder, findings).run(kind);
+    List<Integer> restartedSites = List.of(site);
     if (kind == FaultKind.SITE_ADDITION) {
+      restartedSites = IntStream.range(0, siteCount).boxed().toList();
       siteOperations.remove(kind);
       siteCount++;
     }
+    recorder.addFault(Fault.Effect.REPLICA_LOSS, restartedSites, startMicros);
   }
 
   private void runRound(List<Parallel.Action> tasks, @Nullable FaultKind linkFault)

@@ -61,6 +61,7 @@ final class JavaTransport implements Transport, AutoCloseable {
     String table = call.table().getName(tablePrefix);
     JsonNode body = call.body();
     int limit = body.path("limit").asInt();
+    boolean omitsContext = body.path("omit_context").asBoolean();
     return switch (call.kind()) {
       case UPDATE -> new Request.UpdateRecord(table, call.target(), toUpdate(body), idempotencyKey);
       case DELETE ->
@@ -79,8 +80,9 @@ final class JavaTransport implements Transport, AutoCloseable {
                   .toList(),
               idempotencyKey,
               body.path("atomic").asBoolean());
-      case GET -> new Request.Get(table, call.target(), null);
-      case MULTI_GET -> new Request.MultiGet(table, Json.listTexts(body.path("keys")), null);
+      case GET -> new Request.Get(table, call.target(), null, omitsContext);
+      case MULTI_GET ->
+          new Request.MultiGet(table, Json.listTexts(body.path("keys")), null, omitsContext);
       case QUERY ->
           new Request.Query(
               table,

@@ -15,13 +15,14 @@ final class OutcomeChecker {
           operation.isOk() || isTransientFailure || isExpectedRefusal(operation),
           () -> "a valid request failed with " + operation.error(),
           operation);
+      // No other fault refills all replicas of a partition, or fills its history of terms.
       if (areFaultsKnown && operation.kind() == Call.Kind.QUERY) {
         findings.check(
             Guarantee.PAGING,
             !operation.error().equals("cursor_expired")
-                || history.listFaults(Fault.Effect.NODE_FAULT, operation.site()).stream()
+                || history.listFaults(Fault.Effect.REBUILT, operation.site()).stream()
                     .anyMatch(fault -> fault.overlaps(operation)),
-            () -> "a query's cursor expired without a fault in its site",
+            () -> "a query's cursor expired, although its site was not rebuilt",
             operation);
       }
       if (isCovered(operation, Fault.Effect.AWAITING_SYNC, history)) {

@@ -7,15 +7,21 @@ import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Runs a job, its reverts and the edits of users at once. After the last revert, each record must
- * have exactly the users' writes.
+ * Runs two jobs, their reverts and the edits of users at once. After the last reverts, each record
+ * must have exactly the users' writes.
  */
 final class RevertWorkload {
   private static final String JOB = "recode";
+
+  /** It shares only {@code score} with {@link #JOB}, whose unsets would block its revert. */
+  private static final String SECOND_JOB = "rescore";
+
   private static final Duration STEP_DELAY = Duration.ofMillis(200);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -26,7 +32,8 @@ final class RevertWorkload {
   /** Exceeds the sum of all increments of users, which each add 1. */
   private static final long JOB_AMOUNT = 1 << 20;
 
-  private static final Call REVERT = Call.of(Call.Kind.REVERT, Table.RECODED, JOB);
+  private static final List<Call> REVERTS =
+      Stream.of(JOB, SECOND_JOB).map(job -> Call.of(Call.Kind.REVERT, Table.RECODED, job)).toList();
 
   private final HttpTransport http;
   private final Recorder recorder;
@@ -51,7 +58,11 @@ final class RevertWorkload {
           .requireBody();
     }
     for (String key : KEYS) {
-      Call creation = createUpdate(key).with("/set/status", "open").with("/increment/count", 1);
+      Call creation =
+          createUpdate(key)
+              .with("/set/status", "open")
+              .with("/increment/count", 1)
+              .with("/increment/score", 1);
       sessions.getFirst().sendUnrecorded(creation).requireBody();
     }
     for (CheckSession session : sessions) {
@@ -80,14 +91,19 @@ final class RevertWorkload {
 
   private void sendRequest(CheckSession session, String key) throws InterruptedException {
     Call update = createUpdate(key);
-    switch (session.draw(12)) {
-      case 0 -> session.fetchPages(List.of(REVERT));
+    switch (session.draw(15)) {
+      case 0 -> session.fetchPages(List.of(session.drawElement(REVERTS)));
       case 1, 2 -> sendForUser(session, update.with("/increment/count", 1));
       case 3, 4, 5 -> sendForm(session, key, /* isJob= */ false);
       case 6, 7 -> sendForm(session, key, /* isJob= */ true);
       case 8 -> sendForJob(session, update.with("/unset", List.of("count", "status")));
       case 9 ->
           sendForJob(session, update.with("/set/status", "wrong").with("/add/tags", List.of("x")));
+      case 10 -> sendForJob(session, update.with("/increment/score", JOB_AMOUNT));
+      case 11, 12 -> {
+        Call edit = update.with("/increment/score", JOB_AMOUNT).with("/add/labels", List.of("x"));
+        checkReply(http.sendForJob(session.getSite(), edit, SECOND_JOB));
+      }
       default -> sendForJob(session, update.with("/increment/count", JOB_AMOUNT));
     }
   }
@@ -130,17 +146,31 @@ final class RevertWorkload {
         () -> "a write beside a revert failed with " + reply.error());
   }
 
-  /** Needs converged sites. It repeats the revert, and waits for its result in each site. */
+  /**
+   * Needs converged sites. It repeats the reverts, and waits for their result in each site, unless
+   * one reports history as lost with a site.
+   */
   void checkRecords(List<CheckSession> sessions, List<Fault> faults)
       throws IOException, InterruptedException {
-    if (faults.stream().anyMatch(fault -> fault.effect() == Fault.Effect.REBUILT)) {
-      // The history of the job's writes may have been lost with a site.
+    boolean hasRebuiltSite =
+        faults.stream().anyMatch(fault -> fault.effect() == Fault.Effect.REBUILT);
+    var isHistoryLost = new AtomicBoolean();
+    for (Call revert : REVERTS) {
+      findings.check(
+          Guarantee.REVERT,
+          Polling.pollUntil(
+              TIMEOUT,
+              () -> {
+                Reply pages = sessions.getFirst().fetchPages(List.of(revert));
+                boolean isNotFound = pages.error().equals("not_found");
+                isHistoryLost.compareAndSet(false, isNotFound && hasRebuiltSite);
+                return isNotFound || hasNoChanges(pages);
+              }),
+          () -> "a repeated revert still fails or changes records after " + TIMEOUT);
+    }
+    if (isHistoryLost.get()) {
       return;
     }
-    findings.check(
-        Guarantee.REVERT,
-        Polling.pollUntil(TIMEOUT, () -> isReverted(sessions.getFirst())),
-        () -> "a repeated revert still fails or changes records after " + TIMEOUT);
     long deadlineMicros = recorder.getMicros() + TIMEOUT.toMillis() * 1000;
     for (CheckSession session : sessions) {
       for (String key : KEYS) {
@@ -163,8 +193,7 @@ final class RevertWorkload {
     }
   }
 
-  private static boolean isReverted(CheckSession session) throws InterruptedException {
-    Reply pages = session.fetchPages(List.of(REVERT));
+  private static boolean hasNoChanges(Reply pages) {
     return pages.isOk()
         && pages.body().findValue("error") == null
         && pages.body().findValues("changes").stream().allMatch(JsonNode::isEmpty);
@@ -172,7 +201,8 @@ final class RevertWorkload {
 
   private boolean hasOnlyWritesOfUsers(String key, JsonNode record) {
     long count = record.at("/fields/count").asLong();
-    return record.path("fields").size() == 2
+    return record.path("fields").size() == 3
+        && record.at("/fields/score").asLong() == 1
         && record.at("/fields/status").asText().equals("open")
         && record.path("conflicts").isEmpty()
         && minCounts.count(key) <= count

@@ -70,7 +70,7 @@ final class SnapshotWorkload {
     Thread.sleep(READ_DELAY);
   }
 
-  /** Requires a node fault for each expiry, if {@code history} has all such faults. */
+  /** Requires the loss of two replicas for each expiry, if {@code history} has all faults. */
   void checkExpiries(History history, boolean areFaultsKnown) {
     if (!areFaultsKnown) {
       return;
@@ -78,10 +78,16 @@ final class SnapshotWorkload {
     for (Expiry expiry : expiries) {
       findings.check(
           Guarantee.SNAPSHOTS,
-          history.listFaults(Fault.Effect.NODE_FAULT, expiry.site()).stream()
-              .anyMatch(fault -> fault.overlaps(expiry.openMicros(), expiry.endMicros())),
-          () -> "a snapshot ended within its lease, without a fault: " + expiry);
+          countFaults(history, Fault.Effect.REPLICA_LOSS, expiry) > 0
+              || countFaults(history, Fault.Effect.NODE_RESTART, expiry) > 1,
+          () -> "a snapshot ended within its lease, but at most one node restarted: " + expiry);
     }
+  }
+
+  private static long countFaults(History history, Fault.Effect effect, Expiry expiry) {
+    return history.listFaults(effect, expiry.site()).stream()
+        .filter(fault -> fault.overlaps(expiry.openMicros(), expiry.endMicros()))
+        .count();
   }
 
   private void checkReport(CheckSession session, Reader reader, String marker)
