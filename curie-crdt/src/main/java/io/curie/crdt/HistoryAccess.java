@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import com.google.common.collect.Comparators;
+import io.curie.crdt.RevertPlanner.StoredWrite;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.FieldChange;
 import io.curie.protocol.HistoryEntry;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +29,42 @@ public final class HistoryAccess {
    *
    * @param valueHash see {@link DiscardedValues}, also for {@code fieldHash}
    * @param presentSequences what that site had applied, or null if the record has the value now
+   * @param salvageActor the actor to which a rejoin has given the write that these dots are from,
+   *     without renaming them; null if they have their present names
    */
   @Encoded
   public record Anchor(
       Dot dot,
       @Encoded.Fixed int valueHash,
       @Encoded.Fixed int fieldHash,
-      @Nullable VersionVector presentSequences) {
-    boolean wasPresentFor(RecordedWrite write, DiscardedValues discarded) {
-      return dot.isCoveredBy(write.sequences())
-          && (presentSequences == null || presentSequences.covers(write.sequences()))
+      @Nullable VersionVector presentSequences,
+      @Nullable Integer salvageActor) {
+    boolean wasPresentFor(StoredWrite stored, DiscardedValues discarded) {
+      VersionVector sequences = stored.write().sequences();
+      return dot.isCoveredBy(sequences.including(stored.dot()))
+          && (presentSequences == null
+              || presentSequences.covers(sequences)
+              || followsRejoinOf(stored))
           && !discarded.containsValue(valueHash, fieldHash);
+    }
+
+    /** Returns whether the value was present after a rejoin had renamed {@code stored}. */
+    boolean followsRejoinOf(StoredWrite stored) {
+      return salvageActor == null
+          && findSalvageActor(stored) != null
+          && presentSequences != null
+          && stored.dot().isCoveredBy(presentSequences);
+    }
+
+    /** Returns whether this is {@code entry} of {@code stored}, under either name. */
+    boolean isEntry(Entry entry, StoredWrite stored) {
+      return dot.equals(entry.getDot())
+          || dot.equals(new Dot(stored.dot().actor(), entry.getDot().sequence()));
     }
 
     Anchor limitTo(VersionVector appliedSequences) {
       return presentSequences == null
-          ? new Anchor(dot, valueHash, fieldHash, appliedSequences)
+          ? new Anchor(dot, valueHash, fieldHash, appliedSequences, salvageActor)
           : this;
     }
   }
@@ -56,6 +78,7 @@ public final class HistoryAccess {
 
   private final CrdtRecord record;
   private final List<RecordedWrite> writes;
+  private final Map<Integer, Long> commonSequences;
   private final List<Member> members = new ArrayList<>();
   private final List<RecordedWrite> uncertainWrites = new ArrayList<>();
   private final Map<Restriction.Limit, Version4Presence> presenceByLimit = new HashMap<>();
@@ -71,12 +94,15 @@ public final class HistoryAccess {
    * the previous page.
    *
    * @param writes those of the page and the next older ones; see {@link Version4Presence}
+   * @param commonSequences by each actor whose branches a rejoin has merged, their last common dot
    */
   public HistoryAccess(
       Restriction restriction,
       CrdtRecord record,
       @Nullable List<List<Anchor>> anchors,
-      List<RecordedWrite> writes) {
+      List<RecordedWrite> writes,
+      Map<Integer, Long> commonSequences) {
+    this.commonSequences = commonSequences;
     this.record = record;
     this.writes = writes;
     for (Restriction each : restriction.listMembers()) {
@@ -87,7 +113,8 @@ public final class HistoryAccess {
         if (isAllowed) {
           found.addAll(
               anchors == null
-                  ? listAnchors(limit, selectEntries(limit, record.openReader().listAll()), null)
+                  ? listAnchors(
+                      limit, selectEntries(limit, record.openReader().listAll()), null, null)
                   : anchors.get(anchorsByLimit.size()));
         }
         anchorsByLimit.add(found);
@@ -118,8 +145,9 @@ public final class HistoryAccess {
         .allMatch(member -> member.anchorsByLimit.stream().anyMatch(List::isEmpty));
   }
 
-  /** Returns what the token may see of the next older {@code write}, or null if that is nothing. */
-  public @Nullable HistoryEntry render(RecordedWrite write, List<String> siteNames) {
+  /** Returns what the token may see of the next older write, or null if that is nothing. */
+  public @Nullable HistoryEntry render(StoredWrite stored, List<String> siteNames) {
+    RecordedWrite write = stored.write();
     WriteEffect effect = write.decodeEffect();
     List<Restriction> permitting = new ArrayList<>();
     boolean isUncertain = false;
@@ -128,7 +156,7 @@ public final class HistoryAccess {
       boolean isProved = true;
       for (int index = 0; index < member.anchorsByLimit.size(); index++) {
         Restriction.Limit limit = member.restriction.limits().get(index);
-        Match match = followAnchors(limit, member.anchorsByLimit.get(index), write, effect);
+        Match match = followAnchors(limit, member.anchorsByLimit.get(index), stored, effect);
         isAllowed &= match != Match.NONE;
         isProved &= match == Match.PROVED;
       }
@@ -154,17 +182,21 @@ public final class HistoryAccess {
         : write.toEntry(visible, siteNames);
   }
 
-  /** Moves {@code anchors} to before {@code write}, and returns whether that meets the limit. */
+  /** Moves {@code anchors} to before the write, and returns whether that meets the limit. */
   private Match followAnchors(
-      Restriction.Limit limit, List<Anchor> anchors, RecordedWrite write, WriteEffect effect) {
+      Restriction.Limit limit, List<Anchor> anchors, StoredWrite stored, WriteEffect effect) {
+    RecordedWrite write = stored.write();
     DiscardedValues discarded =
         effect.details() == null
             ? DiscardedValues.estimate(record, write)
             : effect.details().discardedValues();
     BiFunction<Anchor, Boolean, Match> matcher =
         (anchor, isBefore) -> {
-          if (!anchor.wasPresentFor(write, discarded)) {
+          if (!anchor.wasPresentFor(stored, discarded)) {
             return Match.NONE;
+          }
+          if (!isSameBranch(anchor, stored)) {
+            return Match.UNCERTAIN;
           }
           return effect.details() != null
                   || getPresence(limit).provesPresence(anchor, write, isBefore)
@@ -178,9 +210,9 @@ public final class HistoryAccess {
     for (Slot slot :
         Slot.groupEntries(
             selectEntries(limit, effect.before()), selectEntries(limit, effect.after()))) {
-      slot.listAdded()
-          .forEach(entry -> anchors.removeIf(anchor -> anchor.dot.equals(entry.getDot())));
-      anchors.addAll(listAnchors(limit, slot.listRemoved(), write.sequences()));
+      slot.listAdded().forEach(entry -> anchors.removeIf(anchor -> anchor.isEntry(entry, stored)));
+      anchors.addAll(
+          listAnchors(limit, slot.listRemoved(), write.sequences(), findSalvageActor(stored)));
     }
     if (write.isEffectOmitted()) {
       return Match.NONE;
@@ -188,6 +220,25 @@ public final class HistoryAccess {
     return write.operation() == Operation.CREATE
         ? after
         : Comparators.min(after, findBestMatch(anchors, anchor -> matcher.apply(anchor, true)));
+  }
+
+  private static @Nullable Integer findSalvageActor(StoredWrite stored) {
+    return stored.dot().actor() == stored.write().actor() ? null : stored.dot().actor();
+  }
+
+  /** Returns false if a dot may name one write in {@code anchor}, and another in {@code stored}. */
+  private boolean isSameBranch(Anchor anchor, StoredWrite stored) {
+    if (Objects.equals(anchor.salvageActor, findSalvageActor(stored))) {
+      return true;
+    }
+    return isCommon(anchor.dot)
+        && (anchor.presentSequences == null
+            || isCommon(stored.write().getWrittenDot())
+            || anchor.followsRejoinOf(stored));
+  }
+
+  private boolean isCommon(Dot dot) {
+    return dot.sequence() <= commonSequences.getOrDefault(dot.actor(), Long.MAX_VALUE);
   }
 
   private static Match findBestMatch(List<Anchor> anchors, Function<Anchor, Match> matcher) {
@@ -213,7 +264,10 @@ public final class HistoryAccess {
 
   /** Returns the anchors of those {@code entries} that alone would meet {@code limit}. */
   private static List<Anchor> listAnchors(
-      Restriction.Limit limit, List<Entry> entries, @Nullable VersionVector presentSequences) {
+      Restriction.Limit limit,
+      List<Entry> entries,
+      @Nullable VersionVector presentSequences,
+      @Nullable Integer salvageActor) {
     var access = new RecordAccess(new Restriction(List.of(limit), List.of()));
     List<Anchor> found = new ArrayList<>();
     for (Entry entry : entries) {
@@ -226,7 +280,8 @@ public final class HistoryAccess {
                   entry.getDot(),
                   DiscardedValues.hashValue(entry),
                   DiscardedValues.hashField(entry),
-                  presentSequences));
+                  presentSequences,
+                  salvageActor));
         }
       }
     }

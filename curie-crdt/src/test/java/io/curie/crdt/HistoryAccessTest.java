@@ -35,15 +35,17 @@ final class HistoryAccessTest {
     siteB.update("move", builder().set("region", "south"));
     siteB.update("south", builder().set("result", "positive"));
 
-    var firstPage = new HistoryAccess(restriction, siteA.replica.record, null, List.of());
-    assertThat(firstPage.render(siteA.listWrites().getFirst(), Replica.SITE_NAMES)).isNotNull();
+    var firstPage = new HistoryAccess(restriction, siteA.replica.record, null, List.of(), Map.of());
+    assertThat(firstPage.render(siteA.listStoredWrites().getFirst(), Replica.SITE_NAMES))
+        .isNotNull();
     var anchors = firstPage.getAnchors(siteA.replica.sequences);
     siteA.converge(siteB);
     siteA.update("return", builder().set("region", "north"));
-    var nextPage = new HistoryAccess(restriction, siteA.replica.record, anchors, List.of());
+    var nextPage =
+        new HistoryAccess(restriction, siteA.replica.record, anchors, List.of(), Map.of());
 
     assertThat(
-            siteA.listWrites().stream()
+            siteA.listStoredWrites().stream()
                 .skip(2)
                 .map(write -> nextPage.render(write, Replica.SITE_NAMES))
                 .filter(Objects::nonNull)
@@ -167,10 +169,14 @@ final class HistoryAccessTest {
     }
     site.expireOldestEntries(isCreationExpired ? 1 : 0);
     List<RecordedWrite> writes = site.listWrites();
-    var access = new HistoryAccess(limitToNorth("region"), site.replica.record, null, writes);
+    var access =
+        new HistoryAccess(limitToNorth("region"), site.replica.record, null, writes, Map.of());
 
     List<RecordedWrite> hidden =
-        writes.stream().filter(write -> access.render(write, Replica.SITE_NAMES) == null).toList();
+        site.listStoredWrites().stream()
+            .filter(stored -> access.render(stored, Replica.SITE_NAMES) == null)
+            .map(RevertPlanner.StoredWrite::write)
+            .toList();
 
     assertThat(hidden)
         .isEqualTo(access.getUncertainWrites())

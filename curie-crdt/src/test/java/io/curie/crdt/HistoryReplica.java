@@ -66,7 +66,7 @@ final class HistoryReplica {
   }
 
   RevertPlanner.Result planRevert(String job, int maxEntryCount) {
-    List<StoredWrite> writes = rowsById.values().stream().map(StoredWrite::fromRow).toList();
+    List<StoredWrite> writes = listStoredWrites();
     return RevertPlanner.planRevert(
         "k", replica.record, writes, job, replica.sequences, maxEntryCount);
   }
@@ -115,13 +115,17 @@ final class HistoryReplica {
     other.replica.clockMillis = replica.clockMillis;
   }
 
+  List<StoredWrite> listStoredWrites() {
+    return rowsById.values().stream().map(StoredWrite::fromRow).toList();
+  }
+
   List<RecordedWrite> listWrites() {
     return rowsById.values().stream().map(RecordedWrite::fromRow).toList();
   }
 
   List<HistoryEntry> listEntries(Restriction restriction) {
-    var access = new HistoryAccess(restriction, replica.record, null, listWrites());
-    return listWrites().stream()
+    var access = new HistoryAccess(restriction, replica.record, null, listWrites(), Map.of());
+    return listStoredWrites().stream()
         .map(write -> access.render(write, Replica.SITE_NAMES))
         .filter(Objects::nonNull)
         .toList();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.Limits;
@@ -379,6 +381,62 @@ final class HistoryLifetimeTest {
         assertThat(page.entries()).as(key).hasSize(keys.contains(key) ? 1 : 0);
       }
     }
+  }
+
+  @ParameterizedTest(name = "isSalvageAccessible={0}")
+  @ValueSource(booleans = {false, true})
+  void regionalTokenSeesNoWriteOfAnotherBranchAfterARejoin(boolean isSalvageAccessible) {
+    var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.call(0, new Request.PutTable(TABLE, false, null, 30));
+    sites.awaitQuiescence();
+    sites.update(1, "case", Update.builder().set("region", "south"));
+    sites.update(1, "common", Update.builder().set("region", "north"));
+    sites.awaitQuiescence();
+    var image = sites.cluster.copySite(1);
+    writeBranch(sites, !isSalvageAccessible);
+    sites.awaitConvergence();
+    sites.isolate(1);
+    sites.cluster.restoreSite(1, image);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    writeBranch(sites, isSalvageAccessible);
+    sites.update(1, "common", Update.builder().set("note", 1));
+    var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
+    Backups.Salvage salvage = backups.createSalvage(1);
+    sites.cluster.wipeSite(1);
+    sites.heal();
+    assertThat(sites.cluster.startNodes()).isTrue();
+    backups.rejoin(1, salvage);
+    sites.runSeconds(20);
+
+    assertThat(readNorthernHistory(sites, "case"))
+        .flatMap(HistoryEntry::changes)
+        .noneMatch(change -> change.field().equals(FieldPath.of("secret")))
+        .as("all writes of the accessible branch after its move")
+        .hasSize(11);
+    assertThat(readNorthernHistory(sites, "common")).hasSize(2);
+  }
+
+  /** Both branches use the same dots, and only the accessible one moves the record. */
+  private static void writeBranch(ScriptedCluster sites, boolean isAccessible) {
+    for (int index = 0; index < 12; index++) {
+      sites.update(
+          1,
+          "case",
+          isAccessible && index % 5 == 0
+              ? Update.builder().set("region", "north")
+              : Update.builder().set(isAccessible ? "note" : "secret", index));
+    }
+  }
+
+  private static List<HistoryEntry> readNorthernHistory(ScriptedCluster sites, String key) {
+    var limit = new Restriction.Limit(FieldPath.of("region"), List.of(Value.of("north")));
+    List<Response> responses = new ArrayList<>();
+    sites.cluster.submit(
+        0,
+        new ReadHistory(TABLE, key, 1000, null),
+        AccessChecker.restrictCallback(new Restriction(List.of(limit), List.of()), responses::add));
+    sites.cluster.awaitResponses();
+    return ((HistoryPage) responses.getFirst()).entries();
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.curie.partition.Partition;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryView;
+import io.curie.partition.state.ForkPoints;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;
@@ -68,6 +69,7 @@ public record HistoryExecutor(
   private record Rows(
       CrdtRecord record,
       VersionVector sequences,
+      Map<Integer, Long> commonSequences,
       List<String> pendingSites,
       List<byte[]> values,
       int pageRowCount,
@@ -155,6 +157,13 @@ public record HistoryExecutor(
       return new Rows(
           record,
           replica.getSequences(),
+          limitsRecords()
+              ? ForkPoints.readCommonSequences(
+                  replica.getId(),
+                  environment.cluster().partitionCount(),
+                  replica.getSequences(),
+                  replica::getRecord)
+              : Map.of(),
           listIncompleteSites(replica, request.scope()),
           values,
           pageRowCount,
@@ -178,7 +187,8 @@ public record HistoryExecutor(
               request.after() == null ? null : request.after().anchors(),
               rows.pendingSites().isEmpty()
                   ? Lists.transform(writes, StoredWrite::write)
-                  : List.of());
+                  : List.of(),
+              rows.commonSequences());
       var filter = new FormerWriteFilter(request.scope());
       List<HistoryEntry> entries = new ArrayList<>();
       String lastId = "";
@@ -188,7 +198,7 @@ public record HistoryExecutor(
         lastId = write.getId();
         HistoryEntry entry =
             isApplied(stored, rows.sequences()) && !filter.isFormer(stored)
-                ? access.render(write, siteNames)
+                ? access.render(stored, siteNames)
                 : null;
         if (entry != null && write.getExpiryMillis() > nowMillis) {
           entries.add(entry);
