@@ -52,7 +52,10 @@ final class ErasureStatusCommand extends BaseCommand {
     var table = new TextTable("SITE", "STATE", "DETAIL");
     report.sites().forEach((name, site) -> table.addRow(name, site.state(), site.detail()));
     command.printResult(table);
-    if (report.needsErasureInCopy()) {
+    if (report.hasPossibleCopy()) {
+      throw new IOException(
+          "a table from before release 0.3.1 may be a copy with this key; run `curie table declare-origin TABLE` with --original or --copy-of SOURCE, and ask again");
+    } else if (report.needsErasureInCopy()) {
       throw new IOException(
           "a copy of the table still holds the record or its former values; erase the key there too, unless the copy's name now holds other data");
     } else if (!report.isComplete()) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,7 +19,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "table",
     description = "Create, list and drop tables.",
-    subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Drop.class})
+    subcommands = {
+      TableCommand.Create.class,
+      TableCommand.ListAll.class,
+      TableCommand.Drop.class,
+      TableCommand.DeclareOrigin.class
+    })
 final class TableCommand {
   @Command(name = "create", description = "Declare a table for all sites.")
   static final class Create extends SiteCommand {
@@ -103,6 +109,40 @@ final class TableCommand {
         client.writeAll(table, deletes);
         cursor = page.path("cursor").textValue();
       } while (cursor != null);
+    }
+  }
+
+  @Command(
+      name = "declare-origin",
+      description =
+          "State whether tables from before release 0.3.1 are copies, so that erasures check only the copies.")
+  static final class DeclareOrigin extends SiteCommand {
+    @Parameters(paramLabel = "TABLE", arity = "1..*")
+    private List<String> tables;
+
+    @ArgGroup(multiplicity = "1")
+    private Origin origin;
+
+    static final class Origin {
+      @Option(
+          names = "--copy-of",
+          paramLabel = "SOURCE",
+          description = "A table whose records restore-table has copied into them. Repeatable.")
+      private List<String> sources = new ArrayList<>();
+
+      @Option(names = "--original", description = "They have never been copies.")
+      private boolean isOriginal;
+    }
+
+    @Override
+    void run() throws IOException {
+      ApiClient client = connect();
+      for (String table : tables) {
+        client.send(
+            ApiRequest.administer(
+                AdminOperation.TABLE_DECLARE_ORIGIN,
+                Map.of("table", table, "sources", origin.sources)));
+      }
     }
   }
 

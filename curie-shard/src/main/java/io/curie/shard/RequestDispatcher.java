@@ -238,6 +238,8 @@ final class RequestDispatcher {
       case TABLE_DROPS -> {
         if (operation == AdminOperation.TABLE_DROP) {
           drops.dropTable(catalogService, arguments, callback);
+        } else if (operation == AdminOperation.TABLE_DECLARE_ORIGIN) {
+          catalogService.declareOrigin(arguments, callback);
         } else {
           catalogService.markCopy(arguments, callback);
         }

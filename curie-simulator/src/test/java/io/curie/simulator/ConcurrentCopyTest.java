@@ -10,7 +10,7 @@ import io.curie.protocol.Value;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** One site reuses the name of a dropped copy, while the other copies a table to that name. */
+/** Tables that reuse the name of a dropped copy. */
 final class ConcurrentCopyTest {
   private static final Map<String, String> MARK = Map.of("table", TABLE, "source", "original");
 
@@ -43,6 +43,24 @@ final class ConcurrentCopyTest {
     createTable(0);
     script.update(0, "case", Update.builder().set("status", "unrelated"));
     first.waitUntil(site -> readState(site).equals(Value.of("purged")));
+  }
+
+  @Test
+  void historyOfALaterTableIsUnrelatedAfterAnotherRecreation() {
+    var operator = new SiteOperator(script, 0);
+    eraseOriginal();
+    operator.execute("table.mark_copy", MARK);
+    for (int count = 0; count < 2; count++) {
+      script.delete(0, "case");
+      operator.execute("table.drop", Map.of("table", TABLE));
+      script.runSeconds(3);
+      assertThat(script.call(0, new Request.PutTable(TABLE, false, null, 30)))
+          .isNotInstanceOf(Response.Failure.class);
+      script.update(0, "case", Update.builder().set("status", "unrelated"));
+    }
+
+    assertThat(readState(operator)).isEqualTo(Value.of("purging"));
+    operator.waitUntil(site -> readState(site).equals(Value.of("purged")));
   }
 
   private void eraseOriginal() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one erasure in each site, by site name. */
@@ -18,6 +19,8 @@ public record ErasureReport(Map<String, SiteState> sites) {
   private static final String NOT_ERASED =
       "may hold former values; erase the key there with --allow-absent";
   private static final String HOLDS_RECORD = "holds the record";
+  private static final String HAS_HISTORY = HOLDS_RECORD + "'s history";
+  private static final String POSSIBLE_COPY = "possible copy";
 
   /**
    * The progress in one site.
@@ -50,6 +53,22 @@ public record ErasureReport(Map<String, SiteState> sites) {
           String copyState = readCopyState(site.getValue(), copy.asText(), key, source);
           details.add("copy " + copy.asText() + ": " + copyState);
           isCopied |= !copyState.equals("purged");
+        }
+        for (Map.Entry<String, JsonNode> copy : result.path("possible_copies").properties()) {
+          String copyState =
+              source == null
+                  ? "purged"
+                  : readCopyState(site.getValue(), copy.getKey(), key, source);
+          if (!copyState.equals("purged")) {
+            details.add(
+                "%s %s (origin of %s undeclared): %s"
+                    .formatted(
+                        POSSIBLE_COPY,
+                        copy.getKey(),
+                        copy.getValue().asText(),
+                        copyState.equals(NOT_ERASED) ? HAS_HISTORY : copyState));
+            isCopied = true;
+          }
         }
         sites.put(
             site.getKey(),
@@ -99,6 +118,13 @@ public record ErasureReport(Map<String, SiteState> sites) {
         && sites.values().stream()
             .allMatch(
                 site -> site.detail().contains(HOLDS_RECORD) || site.detail().contains(NOT_ERASED));
+  }
+
+  /** Returns whether a table that an earlier release may have copied delays the completion. */
+  public boolean hasPossibleCopy() {
+    return sites.values().stream()
+        .flatMap(site -> Stream.of(site.detail().split("; ")))
+        .anyMatch(detail -> detail.startsWith(POSSIBLE_COPY) && !detail.endsWith("purging"));
   }
 
   /**

@@ -101,7 +101,7 @@ public final class CatalogService {
         String key = Catalog.getFormerActorsKey(table.name());
         changes.add(CatalogChange.putIf(Requirement.ABSENT, key, Value.from(retiredActors)));
       }
-      declareTable(table, isDefault, changes, callback);
+      declareTable(catalog, table, isDefault, changes, callback);
     }
   }
 
@@ -109,6 +109,7 @@ public final class CatalogService {
    * A default setting is written only if no other declaration has arrived since the catalog's read.
    */
   private void declareTable(
+      Catalog catalog,
       Catalog.Table table,
       boolean isDefault,
       List<CatalogChange> optionChanges,
@@ -117,7 +118,7 @@ public final class CatalogService {
     String key = Catalog.getTableKey(table.name());
     // The options come first, so that no write finds the table without them.
     List<CatalogChange> changes = new ArrayList<>(optionChanges);
-    changes.add(CatalogChange.putIf(require, key, Catalog.toDefinition(table)));
+    changes.add(CatalogChange.putIf(require, key, catalog.createDefinition(table)));
     applyChanges(changes, callback);
   }
 
@@ -218,6 +219,36 @@ public final class CatalogService {
                   .map(key -> CatalogChange.put(key, mark.state().toDefinition()))
                   .toList();
           applyChanges(changes, Map.of("origins", catalog.listOrigins(source)), callback);
+        });
+  }
+
+  /**
+   * Records that earlier releases copied no table other than the {@code sources} into {@code
+   * table}, which may be dropped. It deletes no mark.
+   */
+  public void declareOrigin(AdminArguments arguments, Consumer<Response> callback) {
+    arguments.checkNames("table", "sources");
+    String table = arguments.getString("table");
+    List<String> sources = arguments.getStrings("sources");
+    if (sources.contains(table)) {
+      throw CurieException.invalidRequest("table " + table + " cannot be a copy of itself");
+    }
+    withCurrentCatalog(
+        callback,
+        catalog -> {
+          Stream.concat(Stream.of(table), sources.stream())
+              .filter(name -> !catalog.getDroppedTables().contains(name))
+              .forEach(catalog::getTable);
+          List<CatalogChange> changes = new ArrayList<>();
+          for (String source : sources) {
+            var mark = new CopyMark(table, source, null, CopyMark.State.FINISHED);
+            changes.add(
+                CatalogChange.putIf(
+                    Requirement.ABSENT, mark.getKey(), mark.state().toDefinition()));
+          }
+          // This comes last, so that an interrupted request leaves the table a possible copy.
+          changes.add(CatalogChange.put(Catalog.getOriginKey(table), Value.from(List.of())));
+          applyChanges(changes, Map.of(), callback);
         });
   }
 

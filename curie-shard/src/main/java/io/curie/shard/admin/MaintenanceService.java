@@ -283,7 +283,10 @@ public record MaintenanceService(
       checkPurge(
           key,
           new ReplicaRequest.PurgeFormerValues(
-              key, isReused ? catalog.getFormerWrites(table).getSequences(key.partition()) : null),
+              key,
+              isReused
+                  ? catalog.getCopiedWrites(table, source).getSequences(key.partition())
+                  : null),
           callback);
     }
   }
@@ -314,8 +317,18 @@ public record MaintenanceService(
 
   private void respondWithStatus(
       String state, Set<Integer> pendingNodeIds, PartitionKey key, Consumer<Response> callback) {
-    List<String> copies = catalogs.get().listCopies(key.key().getTable());
-    respond(Map.of("state", state, "pending_nodes", pendingNodeIds, "copies", copies), callback);
+    String table = key.key().getTable();
+    respond(
+        Map.of(
+            "state",
+            state,
+            "pending_nodes",
+            pendingNodeIds,
+            "copies",
+            catalogs.get().listCopies(table),
+            "possible_copies",
+            catalogs.get().listPossibleCopies(table)),
+        callback);
   }
 
   private void findErasedKeys(

@@ -35,14 +35,14 @@ record TableRecreation(
     Consumer<Response> callback) {
   void start(Catalog catalog) {
     List<String> keys = catalog.listDroppedKeys(table.name());
-    boolean isCopy = !catalog.listPresentCopyMarks(table.name()).isEmpty();
+    List<CopyMark> marks = catalog.listPresentCopyMarks(table.name());
     catalogService.readContexts(
         keys,
         callback,
         contexts ->
             drops
                 .barrier()
-                .awaitExchange(isUnused -> readFormerWrites(keys, contexts, isUnused, isCopy)));
+                .awaitExchange(isUnused -> readFormerWrites(keys, contexts, isUnused, marks)));
   }
 
   /**
@@ -50,9 +50,9 @@ record TableRecreation(
    * successor, or has left a record.
    */
   private void readFormerWrites(
-      List<String> keys, Map<String, byte[]> contexts, boolean isUnused, boolean isCopy) {
+      List<String> keys, Map<String, byte[]> contexts, boolean isUnused, List<CopyMark> marks) {
     String historyKey = Catalog.getHistoryKey(table.name());
-    if (!isCopy
+    if (marks.isEmpty()
         && !contexts.containsKey(historyKey)
         && optionChanges.stream().noneMatch(change -> change.key().equals(historyKey))) {
       confirmDrop(keys, contexts, isUnused, List.of());
@@ -70,11 +70,13 @@ record TableRecreation(
           parts.forEach(part -> sequences.putAll(part.reply().sequencesByPartition()));
           String key = Catalog.getFormerWritesKey(table.name());
           Value definition = new FormerWrites(List.copyOf(sequences.values())).toDefinition();
-          confirmDrop(
-              keys,
-              contexts,
-              isUnused,
-              List.of(CatalogChange.put(key, definition).withContext(contexts.get(key))));
+          List<CatalogChange> changes = new ArrayList<>();
+          changes.add(CatalogChange.put(key, definition).withContext(contexts.get(key)));
+          marks.stream()
+              .map(CopyMark::getWritesKey)
+              .distinct()
+              .forEach(writesKey -> changes.add(CatalogChange.put(writesKey, definition)));
+          confirmDrop(keys, contexts, isUnused, changes);
         },
         callback);
   }
@@ -130,7 +132,7 @@ record TableRecreation(
     }
     changes.addAll(optionChanges);
     String tableKey = Catalog.getTableKey(table.name());
-    Value definition = Catalog.toDefinition(table);
+    Value definition = catalog.createDefinition(table);
     if (isDefault && contexts.containsKey(tableKey)) {
       changes.add(
           CatalogChange.putIf(Requirement.UNCHANGED, tableKey, definition)

@@ -18,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +33,11 @@ import org.slf4j.LoggerFactory;
  * definitions all sites choose the same one, whole (see {@link #listDefinitions}):
  *
  * <pre>
- * table/NAME        [requiresContext]
+ * table/NAME        [requiresContext], and true if format version 5 or later first declared the name
+ * origin/TABLE      [], once an operator has declared what an earlier release copied into the table
  * types/TABLE       [[field, ...], [type, ...]]
  * history/TABLE     [days]
- * former_writes/TABLE [{@link FormerWrites}]
+ * former_writes/TABLE[/SOURCE] [{@link FormerWrites}], with SOURCE up to the end of that copy
  * former/TABLE      [actor, ...]
  * retention/TABLE/DAYS []
  * copy/TABLE/SOURCE[/BACKUP] [], or the name of another {@link CopyMark.State}
@@ -97,10 +100,15 @@ public final class Catalog {
   private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Integer> historyDaysByTable = new HashMap<>();
   private final Map<String, List<Integer>> formerActorsByTable = new HashMap<>();
-  private final Map<String, FormerWrites> formerWritesByTable = new HashMap<>();
+  private final Map<String, FormerWrites> formerWritesByKey = new HashMap<>();
   private final Map<String, Integer> maxHistoryDaysByTable = new HashMap<>();
   private final List<CopyMark> copyMarks = new ArrayList<>();
   private final List<String> droppedTables = new ArrayList<>();
+
+  /** The names, dropped ones included, whose copy marks may be incomplete. */
+  private final Set<String> earlierReleaseTables = new TreeSet<>();
+
+  private final Set<String> declaredOriginTables = new TreeSet<>();
   private final ServingIndexes servingIndexes = new ServingIndexes();
   private final Credentials credentials = new Credentials();
   private boolean omitsDroppedTables;
@@ -147,13 +155,16 @@ public final class Catalog {
 
   private void addDefinition(String recordKey, List<Value> items) {
     String[] key = recordKey.split("/", -1);
+    if (key[0].equals("table") && items.size() == 1) {
+      earlierReleaseTables.add(key[1]);
+    }
     switch (key[0]) {
       // In key order, a table follows its other records, except for its types.
       case "former" ->
           formerActorsByTable.put(
               key[1], items.stream().map(item -> Math.toIntExact(item.asLong())).toList());
       case "former_writes" ->
-          formerWritesByTable.merge(key[1], FormerWrites.parse(items), FormerWrites::union);
+          formerWritesByKey.merge(recordKey, FormerWrites.parse(items), FormerWrites::union);
       case "history" -> historyDaysByTable.put(key[1], Math.toIntExact(items.getFirst().asLong()));
       case "retention" -> maxHistoryDaysByTable.merge(key[1], Integer.valueOf(key[2]), Math::max);
       case "table" ->
@@ -165,7 +176,7 @@ public final class Catalog {
                   Map.of(),
                   historyDaysByTable.getOrDefault(key[1], 0),
                   formerActorsByTable.getOrDefault(key[1], List.of()),
-                  formerWritesByTable.getOrDefault(key[1], FormerWrites.NONE),
+                  getFormerWrites(key[1]),
                   Math.max(
                       historyDaysByTable.getOrDefault(key[1], 0),
                       maxHistoryDaysByTable.getOrDefault(key[1], 0))));
@@ -181,6 +192,7 @@ public final class Catalog {
                       table.formerActors(),
                       table.formerWrites(),
                       table.maxHistoryDays()));
+      case "origin" -> declaredOriginTables.add(key[1]);
       case "drop" -> {
         if (items.isEmpty()) {
           droppedTables.add(key[1]);
@@ -270,7 +282,7 @@ public final class Catalog {
     for (int index = 0; index < found.size(); index++) {
       for (CopyMark mark : copyMarks) {
         if (mark.source().equals(found.get(index))
-            && (index == 0 || mark.omitsOrigins())
+            && (index == 0 || inheritsOrigins(mark))
             && !found.contains(mark.table())) {
           found.add(mark.table());
         }
@@ -279,20 +291,58 @@ public final class Catalog {
     return found.stream().skip(1).toList();
   }
 
+  /** The origin of a source may have been declared after the backup that {@code mark} names. */
+  private boolean inheritsOrigins(CopyMark mark) {
+    return mark.omitsOrigins() || declaredOriginTables.contains(mark.source());
+  }
+
+  /**
+   * Returns the tables beyond {@link #listCopies} that may be copies of {@code table}, each with
+   * the table whose origin an operator must declare to decide that. Releases before 0.3.0 wrote no
+   * marks, and 0.3.0 deleted those of a name that was used again.
+   */
+  public Map<String, String> listPossibleCopies(String table) {
+    Map<String, String> undeclaredByCopy = new TreeMap<>();
+    if (earlierReleaseTables.contains(table)) {
+      for (String other : earlierReleaseTables) {
+        if (!other.equals(table) && !declaredOriginTables.contains(other)) {
+          undeclaredByCopy.put(other, other);
+          listCopies(other).forEach(copy -> undeclaredByCopy.putIfAbsent(copy, other));
+        }
+      }
+    }
+    undeclaredByCopy.remove(table);
+    listCopies(table).forEach(undeclaredByCopy::remove);
+    return undeclaredByCopy;
+  }
+
   /**
    * Returns the greatest state of the copies into {@code table} of {@code source} or its copies.
+   * One of the {@link #listPossibleCopies} counts as finished.
    */
   public CopyMark.@Nullable State findCopyState(String table, String source) {
+    return streamCopyMarks(table, source)
+        .map(CopyMark::state)
+        .max(Comparator.naturalOrder())
+        .orElseGet(
+            () -> listPossibleCopies(source).containsKey(table) ? CopyMark.State.FINISHED : null);
+  }
+
+  /** Returns the writes to {@code table} until it last ceased to be a copy of {@code source}. */
+  public FormerWrites getCopiedWrites(String table, String source) {
+    return streamCopyMarks(table, source)
+        .map(mark -> formerWritesByKey.getOrDefault(mark.getWritesKey(), getFormerWrites(table)))
+        .reduce(FormerWrites.NONE, FormerWrites::union);
+  }
+
+  private Stream<CopyMark> streamCopyMarks(String table, String source) {
     List<String> copies = listCopies(source);
     return copyMarks.stream()
         .filter(mark -> mark.table().equals(table))
         .filter(
             mark ->
                 mark.source().equals(source)
-                    || (mark.omitsOrigins() && copies.contains(mark.source())))
-        .map(CopyMark::state)
-        .max(Comparator.naturalOrder())
-        .orElse(null);
+                    || (inheritsOrigins(mark) && copies.contains(mark.source())));
   }
 
   /** Returns the tables whose records the present {@code table} has copied, also indirectly. */
@@ -300,7 +350,7 @@ public final class Catalog {
     Set<String> origins = new TreeSet<>();
     for (CopyMark mark : listPresentCopyMarks(table)) {
       origins.add(mark.source());
-      if (mark.omitsOrigins()) {
+      if (inheritsOrigins(mark)) {
         copyMarks.stream()
             .map(CopyMark::source)
             .filter(source -> listCopies(source).contains(mark.source()))
@@ -312,7 +362,7 @@ public final class Catalog {
 
   /** Returns {@link Table#formerWrites}, also of a dropped table. */
   public FormerWrites getFormerWrites(String table) {
-    return formerWritesByTable.getOrDefault(table, FormerWrites.NONE);
+    return formerWritesByKey.getOrDefault(getFormerWritesKey(table), FormerWrites.NONE);
   }
 
   /** Returns the marks of {@code table}, except those of its dropped predecessors. */
@@ -380,6 +430,10 @@ public final class Catalog {
     return "retention/" + table.name() + "/" + days;
   }
 
+  public static String getOriginKey(String table) {
+    return "origin/" + table;
+  }
+
   public static String getDropKey(String table) {
     return "drop/" + table;
   }
@@ -395,8 +449,16 @@ public final class Catalog {
             types.values().stream().map(FieldType::getWireName).toList()));
   }
 
+  /** Returns the definition of a {@code table} whose name an earlier release first declared. */
   public static Value toDefinition(Table table) {
     return Value.from(List.of(table.requiresContext()));
+  }
+
+  /** Returns the definition that declares {@code table}, or replaces its present definition. */
+  public Value createDefinition(Table table) {
+    return earlierReleaseTables.contains(table.name())
+        ? toDefinition(table)
+        : Value.from(List.of(table.requiresContext(), true));
   }
 
   /** Throws {@link CurieException} if the stored names of {@code fields} could not be parsed. */

@@ -38,6 +38,11 @@ public record CopyMark(String table, String source, @Nullable String backupDiges
     return backupDigest == null;
   }
 
+  /** Returns the key of the {@link FormerWrites} that precede the state {@link State#FORMER}. */
+  public String getWritesKey() {
+    return Catalog.getFormerWritesKey(table) + "/" + source;
+  }
+
   public String getKey() {
     return "copy/" + table + "/" + source + (backupDigest == null ? "" : "/" + backupDigest);
   }
