@@ -20,6 +20,7 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -44,6 +45,7 @@ public final class GroupHost {
   private static final int BACKLOG_BYTES = 256 << 10;
   private static final int BACKLOG_ENTRY_COUNT = 256;
   private static final int SPACE_CHECK_TICKS = 4;
+  private static final int DAMAGED_HANDOVER_TICKS = 40;
   private static final int MARK_EXCHANGE_TICKS = 10;
   private static final int MARK_PERSISTENCE_TICKS = 20;
 
@@ -69,6 +71,11 @@ public final class GroupHost {
 
   /** An immutable copy in order of id, so that callbacks may create and destroy replicas. */
   private List<GroupReplica<?>> replicas = List.of();
+
+  private Set<Integer> suspendedGroupIds = Set.of();
+
+  /** The entries that each replica with a state had applied at the start. */
+  private final List<LogRun> startRuns = new ArrayList<>();
 
   private long tickCount;
   private long nextTakeoverTick;
@@ -125,6 +132,7 @@ public final class GroupHost {
       unclearedReplicas.put(groupId, replica);
     }
     List.copyOf(log.state.replicas.keySet()).forEach(this::openReplica);
+    replicas.forEach(this::prepareSuspension);
     replay.restoreEntries(replicasById);
     if (!isIntact) {
       LOGGER.error("The write-ahead log of {} is corrupt or incomplete", environment.address());
@@ -149,6 +157,17 @@ public final class GroupHost {
     }
     environment.scheduler().repeat(Raft.TICK, this::tick);
     driver.requestRun();
+  }
+
+  private void prepareSuspension(GroupReplica<?> replica) {
+    if (!suspendedGroupIds.isEmpty() && replica.hasState()) {
+      LogPrefix applied = replica.raft.getLog().getPrefix(replica.getAppliedIndex());
+      startRuns.add(new LogRun(replica.getId(), 0, applied.index(), applied.term()));
+      if (suspendedGroupIds.contains(replica.getId()) && replica.getId() != CONTROL_GROUP) {
+        LOGGER.error("The replica of group={} has a bad block, and only votes", replica.getId());
+        replica.isSuspended = true;
+      }
+    }
   }
 
   /**
@@ -190,11 +209,37 @@ public final class GroupHost {
   }
 
   /**
-   * States that a read of some block of the store would halt the node. The replicas still vote and
+   * States that some block of the store cannot be read. The replicas still vote and
    * store entries, but they neither lead nor send a snapshot while a sound voter can.
    */
   public void markDamaged() {
     peers.markDamaged();
+  }
+
+  /**
+   * Keeps the replicas of {@code groupIds} from reading their states, which have halted this damaged
+   * shard. They apply nothing and serve no request, but they vote and store a bounded log, so another
+   * replica can lead. It must precede {@link #start}.
+   */
+  public void suspendReplicas(Set<Integer> groupIds) {
+    suspendedGroupIds = groupIds;
+  }
+
+  /**
+   * Returns whether a replica is suspended, and other voters have all that this shard had applied at
+   * its start. They also have the later entries, since those needed a majority.
+   */
+  public boolean canReplaceSuspendedStates(Map<Integer, List<LogRun>> runsByNode) {
+    return replicas.stream().anyMatch(replica -> replica.isSuspended)
+        && startRuns.stream()
+            .allMatch(
+                applied -> {
+                  GroupReplica<?> replica = replicasById.get(applied.groupId());
+                  return replica == null
+                      || replica.getLatestMembership().voters().stream()
+                          .flatMap(node -> runsByNode.getOrDefault(node, List.of()).stream())
+                          .anyMatch(run -> run.covers(applied));
+                });
   }
 
   public boolean isDamaged() {
@@ -235,7 +280,7 @@ public final class GroupHost {
   private boolean hasValidLog(GroupReplica<?> replica) {
     // A wiped founder has no entries, but counts as intact until a peer remembers it.
     return isReplicating()
-        && replica.hasState()
+        && replica.raft.hasState()
         && replica.getLastIndex() > 0
         && !replica.raft.hasLostState()
         && replica.getLatestMembership().voters().stream().noneMatch(this::hasDivergedFrom);
@@ -247,6 +292,8 @@ public final class GroupHost {
     }
     switch (message) {
       case Batch batch -> receiveBatch(source.node(), batch);
+      // Clearing the state would read it. The sender repeats a rejected offer at once.
+      case SnapshotOffer offer when isSuspended(offer.id().groupId()) -> {}
       case SnapshotOffer offer ->
           snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
       case GroupMessage.SpoolOffer(var id) ->
@@ -278,6 +325,11 @@ public final class GroupHost {
       }
     }
     driver.requestRun();
+  }
+
+  private boolean isSuspended(int groupId) {
+    GroupReplica<?> replica = replicasById.get(groupId);
+    return replica != null && replica.isSuspended;
   }
 
   /**
@@ -584,11 +636,16 @@ public final class GroupHost {
       // The leader resends the entries when a later heartbeat reveals the gap.
       case RaftMessage.Append _, RaftMessage.LogOffer _ ->
           message.entries().isEmpty()
-              || !(isApplyLagging || log.isSyncLagging() || log.isLogCongested());
+              || !(isApplyLagging || log.isSyncLagging() || log.isLogCongested() || hasFullSuspendedLog(replica));
       case RaftMessage.VoteRequest _ ->
           replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;
     };
+  }
+
+  private boolean hasFullSuspendedLog(GroupReplica<?> replica) {
+    return replica.isSuspended
+        && replica.getUnappliedBytes() > environment.tuning().retainedLogBytes() / replicas.size();
   }
 
   /** Turns every replica recovering, in the same log write that starts a new generation. */
@@ -632,6 +689,11 @@ public final class GroupHost {
       if (!replica.isDestroyed()) {
         leaderships.handOverUnstartedLeadership(replica);
         boolean isHandingOver = isDamaged() && leaderships.handOverToSoundVoter(replica);
+        if (!isHandingOver
+            && (replica.isSuspended || tickCount < replica.nextSnapshotTick)
+            && tickCount % DAMAGED_HANDOVER_TICKS == 0) {
+          leaderships.handOverToAnyVoter(replica);
+        }
         snapshotSenders.tick(replica, tickCount, /* mayStart= */ !isHandingOver);
       }
       driver.schedule(replica);

@@ -35,6 +35,12 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Nullable SnapshotReceiver snapshotReceiver;
   int followerLagPercent;
 
+  /** The earliest tick for another snapshot, after one has met a bad block. */
+  long nextSnapshotTick;
+
+  /** See {@link GroupHost#suspendReplicas}. */
+  boolean isSuspended;
+
   private final int id;
   private final StoredReplica stored;
   private final Environment environment;
@@ -359,7 +365,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   @Override
   public boolean hasState() {
-    return !isDestroyed && raft.hasState();
+    return !isDestroyed && !isSuspended && raft.hasState();
   }
 
   @Override

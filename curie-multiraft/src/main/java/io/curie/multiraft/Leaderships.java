@@ -48,6 +48,15 @@ final class Leaderships {
     }
   }
 
+  /** Offers the leadership to any voter, since a damaged one may have an intact copy of the group. */
+  void handOverToAnyVoter(GroupReplica<?> replica) {
+    Leader leader = replica.raft.getLeader();
+    if (leader != null) {
+      leader.listSuccessors().forEach(leader::transferLeadership);
+      replica.updateLeadership();
+    }
+  }
+
   /** Returns whether {@code replica} leads, but a voter without a damaged store will take over. */
   boolean handOverToSoundVoter(GroupReplica<?> replica) {
     Leader leader = replica.raft.getLeader();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
+import io.curie.storage.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +21,11 @@ final class SnapshotChunks {
     void onChunk(byte @Nullable [] data);
   }
 
-  private record ReadResult(List<byte[]> chunks, boolean isLast) {}
+  private record ReadResult(List<byte[]> chunks, boolean isLast, @Nullable StoreException failure) {
+    ReadResult(List<byte[]> chunks, boolean isLast) {
+      this(chunks, isLast, null);
+    }
+  }
 
   final LogSpool spool;
   private final Store store;
@@ -29,6 +34,7 @@ final class SnapshotChunks {
   private boolean isSourceOpen;
   private boolean isReading;
   private boolean isClosed;
+  private @Nullable StoreException failure;
 
   /** Without a {@code source}, it reads only the chunks of {@code spool}. */
   SnapshotChunks(Store store, WorkScheduler work, @Nullable SnapshotSource source, LogSpool spool) {
@@ -37,6 +43,11 @@ final class SnapshotChunks {
     this.source = source;
     this.spool = spool;
     isSourceOpen = source != null;
+  }
+
+  /** Returns the bad block that has ended the reads of the state, if any. */
+  @Nullable StoreException getFailure() {
+    return failure;
   }
 
   /** Returns whether every chunk that exists has been passed on. */
@@ -49,7 +60,7 @@ final class SnapshotChunks {
    * Does nothing if a read is in progress or no chunk is left.
    */
   void read(int maxCount, long maxBytes, Listener listener, Runnable onRead) {
-    if (isReading || isExhausted()) {
+    if (isReading || isExhausted() || failure != null) {
       return;
     }
     isReading = true;
@@ -82,7 +93,15 @@ final class SnapshotChunks {
   private ReadResult readState(int maxCount, long maxBytes) {
     List<byte[]> chunks = new ArrayList<>();
     for (long byteCount = 0; chunks.size() < maxCount && byteCount < maxBytes; ) {
-      byte[] chunk = requireNonNull(source).readChunk();
+      byte[] chunk;
+      try {
+        chunk = requireNonNull(source).readChunk();
+      } catch (StoreException e) {
+        if (!e.isBadBlock()) {
+          throw e;
+        }
+        return new ReadResult(List.of(), false, e);
+      }
       if (chunk == null) {
         return new ReadResult(chunks, true);
       }
@@ -94,6 +113,7 @@ final class SnapshotChunks {
 
   private void finishRead(ReadResult result, Listener listener, Runnable onRead) {
     isReading = false;
+    failure = result.failure;
     if (isClosed || result.isLast) {
       closeSource();
     }

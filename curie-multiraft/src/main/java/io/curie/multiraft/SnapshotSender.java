@@ -5,6 +5,7 @@ import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.GroupMessage.TransferId;
 import io.curie.raft.Leader;
+import io.curie.storage.StoreException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -98,6 +99,11 @@ final class SnapshotSender {
 
   boolean belongsTo(Leader currentLeader) {
     return leader.equals(currentLeader);
+  }
+
+  /** See {@link SnapshotChunks#getFailure}. */
+  @Nullable StoreException getReadFailure() {
+    return chunks.getFailure();
   }
 
   LogSpool getSpool() {

@@ -10,6 +10,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
+import io.curie.storage.StoreException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class SnapshotSenders {
   private static final int MAX_TRANSFER_COUNT = 8;
 
   private static final int CATCH_UP_CHUNK_COUNT = 32;
+
+  /** Each attempt makes the receiver clear its state, and reads the partition up to a bad block. */
+  private static final int READ_RETRY_TICKS = 1200;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSenders.class);
 
@@ -134,6 +138,11 @@ final class SnapshotSenders {
     Leader leader = replica.raft.getLeader();
     SnapshotSender sender = senders.get(replica);
     Integer waitingNode = leader == null ? null : findWaitingNode(replica, leader);
+    StoreException failure = sender == null ? null : sender.getReadFailure();
+    if (failure != null) {
+      postponeSnapshots(replica, failure, tickCount);
+      return;
+    }
     if (sender != null) {
       if (leader != null && sender.belongsTo(leader) && !isOver(replica, sender, waitingNode)) {
         if (sender.isIdle() && waitingNode != null) {
@@ -149,6 +158,16 @@ final class SnapshotSenders {
     if (mayStart && leader != null && waitingNode != null && hasFreeSlot()) {
       start(replica, leader, waitingNode, tickCount);
     }
+  }
+
+  /** Only a first bad block halts the node, because the next start may then repair the shard. */
+  private void postponeSnapshots(GroupReplica<?> replica, StoreException failure, long tickCount) {
+    if (!replica.isDamaged()) {
+      throw failure;
+    }
+    LOGGER.error("Cannot send a snapshot of group={}: {}", replica.getId(), failure.getMessage());
+    replica.nextSnapshotTick = tickCount + READ_RETRY_TICKS;
+    cancel(replica);
   }
 
   /** Ends the transfer of {@code replica}'s group, and deletes its spool. */
@@ -202,7 +221,7 @@ final class SnapshotSenders {
           new SnapshotSender(new GroupMessage.SpoolOffer(id), node, leader, chunks, channel));
       return;
     }
-    if (space.isDeletionPending()) {
+    if (space.isDeletionPending() || tickCount < replica.nextSnapshotTick) {
       return;
     }
     LOGGER.debug("Sending a snapshot of group={} to {}", replica.getId(), destination);

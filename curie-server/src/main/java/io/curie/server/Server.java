@@ -130,11 +130,11 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  /** Returns whether a shard runs on damaged files, and no group needs this node any longer. */
+  /** Returns whether a shard runs on damaged files, and the peers can refill it after a restart. */
   private synchronized boolean pollIsRefillDue() {
     return !resources.isEmpty()
         && hosts.stream().anyMatch(ShardHost::isDamaged)
-        && hosts.stream().filter(ShardHost::pollCanRestart).toList().size() == hosts.size();
+        && (hosts.stream().filter(ShardHost::pollCanRestart).toList().size() == hosts.size() || hosts.stream().anyMatch(ShardHost::canReplaceStore));
   }
 
   /** Throws if no machine could start with {@code config}. It opens no file and no port. */

@@ -16,6 +16,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.Set;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import com.google.common.primitives.Ints;
+import io.curie.storage.StoreException;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,8 @@ final class ShardDirectory {
 
   /** Exists if the shard has halted while it ran on damaged files. */
   private static final String REPEATED_HALT_MARKER = "halted-again";
+
+  private static final String FAILED_PARTITION_PREFIX = REPEATED_HALT_MARKER + "-in-partition-";
 
   /** Accompanies the {@link #CORRUPTION_MARKER} of an {@link InconsistentIndexException}. */
   private static final String INDEX_MARKER = "inconsistent-index";
@@ -157,7 +164,7 @@ final class ShardDirectory {
       }
       Files.delete(marker);
     }
-    Files.deleteIfExists(path.resolve(REPEATED_HALT_MARKER));
+    deleteRepeatedHaltMarkers();
   }
 
   boolean hasInconsistentIndex() {
@@ -166,6 +173,21 @@ final class ShardDirectory {
 
   boolean hasHaltedAgain() {
     return Files.exists(path.resolve(REPEATED_HALT_MARKER));
+  }
+
+  /** Returns the partitions whose rows have halted a run on the damaged store. */
+  Set<Integer> listFailedPartitions() throws IOException {
+    return listFiles(path, FAILED_PARTITION_PREFIX + "*").stream()
+        .map(file -> file.getFileName().toString().substring(FAILED_PARTITION_PREFIX.length()))
+        .map(Ints::tryParse)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  private void deleteRepeatedHaltMarkers() throws IOException {
+    for (Path marker : listFiles(path, REPEATED_HALT_MARKER + "*")) {
+      Files.delete(marker);
+    }
   }
 
   /** Returns whether {@link #checkDamageMarkers} has left a marker. */
@@ -212,9 +234,11 @@ final class ShardDirectory {
 
   /** Tells the next start about the {@code error} that halts this run, if it concerns the files. */
   void recordFailure(Throwable error) throws IOException {
-    if ((error instanceof StoreCorruptedException || error instanceof UnreadableFileException)
-        && hasDamageMarker()) {
+    if (error instanceof StoreException e && e.isBadBlock() && hasDamageMarker()) {
       Files.writeString(path.resolve(REPEATED_HALT_MARKER), "");
+      if (e.getPartition() != null) {
+        Files.writeString(path.resolve(FAILED_PARTITION_PREFIX + e.getPartition()), "");
+      }
     }
     if (error instanceof InconsistentIndexException) {
       Files.writeString(path.resolve(INDEX_MARKER), "");
@@ -271,7 +295,7 @@ final class ShardDirectory {
         Files.delete(marker);
       }
       Files.deleteIfExists(path.resolve(INDEX_MARKER));
-      Files.deleteIfExists(path.resolve(REPEATED_HALT_MARKER));
+      deleteRepeatedHaltMarkers();
       Files.move(next, getStorePath(), ATOMIC_MOVE);
       FileSync.syncPath(path);
     }

@@ -5,6 +5,7 @@ import io.curie.storage.Store;
 import io.curie.storage.wal.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -15,6 +16,7 @@ import java.util.function.LongPredicate;
  * The open files of one shard.
  *
  * @param isDamaged whether the store has a block that halted an earlier run
+ * @param failedPartitions those whose rows have halted a run on the damaged store
  */
 record ShardStorage(
     Store store,
@@ -23,6 +25,7 @@ record ShardStorage(
     LongPredicate isCopiedAfter,
     boolean isDamaged,
     boolean hasInconsistentIndex,
+    Set<Integer> failedPartitions,
     RestoreMarker marker,
     ScheduledExecutorService markerTimer)
     implements Closeable {
@@ -58,6 +61,7 @@ record ShardStorage(
           isCopiedAfter,
           isDamaged,
           directory.hasInconsistentIndex(),
+          directory.listFailedPartitions(),
           marker,
           timer);
     } catch (IOException e) {

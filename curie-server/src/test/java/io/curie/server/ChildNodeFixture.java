@@ -127,6 +127,10 @@ abstract class ChildNodeFixture {
   }
 
   Path getDataDirectory() {
-    return cluster.nodes().getFirst().config().dataDirectory();
+    return getDataDirectory(0);
+  }
+
+  Path getDataDirectory(int node) {
+    return cluster.nodes().get(node).config().dataDirectory();
   }
 }

@@ -180,7 +180,6 @@ final class FatalErrorTest extends ChildNodeFixture {
   }
 
   @Test
-  @ExpectedToFail("a bad block halts the process, not only the replica that needs it")
   void damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock() throws Exception {
     stopPeer();
     waitUntil(
@@ -198,6 +197,33 @@ final class FatalErrorTest extends ChildNodeFixture {
     startNode();
 
     assertThat(process.waitFor(Duration.ofSeconds(120))).as("whether the node halts").isFalse();
+  }
+
+  @Test
+  void damagedPeerServesThePartitionsThatHaltedTheNodeAgain() throws Exception {
+    stopWithRecordsAndOnePeer();
+    stopPeer();
+    Path peerMarker = Files.writeString(getDataDirectory(1).resolve("shard0/corrupt"), "");
+    corruptRecordFiles();
+    startPeer(1);
+
+    // The first halt marks the shard, and each further one suspends one of its two partitions.
+    for (int haltCount = 0; haltCount <= 3 && !process.isAlive(); haltCount++) {
+      startNode();
+      waitUntil("the node halts or serves", () -> !process.isAlive() || updateRecords());
+      process.waitFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(process.isAlive()).as("whether the node runs").isTrue();
+    assertThat(Files.readString(getLogFile())).contains("has a bad block, and only votes");
+    waitUntil("each record is updated", this::updateRecords);
+
+    stopPeer();
+    Files.delete(peerMarker);
+    startPeer(1);
+    waitUntil("the node exits", () -> !process.isAlive());
+    assertThat(Files.readString(getLogFile())).contains("the peers can now refill");
+    checkRefillByOnePeer();
   }
 
   private void corruptRecordFiles() throws IOException {

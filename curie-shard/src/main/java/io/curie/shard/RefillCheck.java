@@ -160,6 +160,12 @@ public final class RefillCheck {
     return new PeerState(canRefill, logRuns, sourceRuns);
   }
 
+  /** Returns the logs of the peers without a bad block, as of the last {@link #canRefill}. */
+  Map<Integer, List<LogRun>> listUndamagedRuns() {
+    return Maps.transformValues(
+        Maps.filterValues(reportsByNode, report -> !report.isDamaged()), Report::logRuns);
+  }
+
   private static boolean isExpired(long sendNanos, long nowNanos) {
     return nowNanos - sendNanos > REPORT_LIFETIME.toNanos();
   }

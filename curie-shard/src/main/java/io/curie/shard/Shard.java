@@ -45,6 +45,7 @@ import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -188,6 +189,19 @@ public final class Shard {
     } else if (isAwaitingRefill()) {
       router.suspendIndexBuilds();
     }
+  }
+
+  /** See {@link GroupHost#suspendReplicas}. */
+  public void suspendReplicas(Set<Integer> partitions) {
+    groups.suspendReplicas(partitions);
+  }
+
+  /**
+   * Returns whether a restart would replace a store with a suspended replica, by the peers' answers
+   * to {@link #pollCanRestart}.
+   */
+  public boolean canReplaceStore() {
+    return groups.canReplaceSuspendedStates(refillCheck.listUndamagedRuns());
   }
 
   private boolean isAwaitingRefill() {

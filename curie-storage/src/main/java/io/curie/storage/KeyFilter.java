@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyFilter {
   static final int MISSES_PER_STEP = 128;
+  static final int MISSES_PER_RETRY = 1 << 16;
   static final int KEYS_PER_STEP = 4096;
 
   /** Bounds a step over large values. */
@@ -140,7 +141,9 @@ final class KeyFilter {
           }
         }
       } catch (StoreException _) {
-        // The scan ends for good. A read that needs the damaged block reports it.
+        // The failure may be transient. A read that needs a damaged block reports it.
+        missCount.set(MISSES_PER_STEP - MISSES_PER_RETRY);
+        isStepPending.set(false);
         return;
       }
       advanceScan(current.bits, hashes.build().toArray(), nextPosition);

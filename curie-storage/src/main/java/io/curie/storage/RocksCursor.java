@@ -12,6 +12,8 @@ import org.rocksdb.Slice;
 
 /** A RocksDB iterator, with the bounds and options that must live as long as it does. */
 final class RocksCursor implements StoreCursor {
+  private final StoreTable table;
+  private final byte[] from;
   private final ReadOptions options;
   private final Slice lowerBound;
   private final @Nullable Slice upperBound;
@@ -29,12 +31,15 @@ final class RocksCursor implements StoreCursor {
 
   RocksCursor(
       RocksDB database,
+      StoreTable table,
       ColumnFamilyHandle family,
       ReadOptions baseOptions,
       KeyRange range,
       boolean reverse,
       BinaryOperator<byte[]> rowDecoder,
       Consumer<RocksCursor> closeListener) {
+    this.table = table;
+    from = range.from();
     this.rowDecoder = rowDecoder;
     this.reverse = reverse;
     this.closeListener = closeListener;
@@ -66,7 +71,7 @@ final class RocksCursor implements StoreCursor {
       try {
         iterator.status();
       } catch (RocksDBException e) {
-        throw RocksErrors.translate("scan the store", e);
+        throw RocksErrors.translate("scan the store", e).attributeToRow(table, from);
       }
     }
     return isAtEntry;

@@ -458,12 +458,16 @@ final class RocksEngine implements Engine {
     try {
       return decodeRow(table, key, database.get(getFamily(table), options, key));
     } catch (RocksDBException e) {
-      throw RocksErrors.translate("read table=" + table, e);
+      throw RocksErrors.translate("read table=" + table, e).attributeToRow(table, key);
     }
   }
 
   private byte @Nullable [] decodeRow(StoreTable table, byte[] key, byte @Nullable [] row) {
+    try {
     return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
+    } catch (StoreException e) {
+      throw e.attributeToRow(table, key);
+    }
   }
 
   private StoreCursor openCursorWithOptions(
@@ -473,11 +477,12 @@ final class RocksEngine implements Engine {
     var cursor =
         new RocksCursor(
             database,
+            table,
             getFamily(table),
             options,
             range,
             reverse,
-            table == StoreTable.RECORDS ? valueFiles::readValue : (_, row) -> row,
+            (key, row) -> Objects.requireNonNull(decodeRow(table, key, row)),
             closed -> {
               openCursors.remove(closed);
               reader.close();

@@ -67,7 +67,7 @@ final class KeyFilterTest {
   }
 
   @Test
-  void damagedBlockEndsTheScanAndExcludesNoKey() {
+  void damagedBlockPostponesTheScanAndExcludesNoKey() {
     assertThat(filter.recordMiss()).isTrue();
     filter.runStep(
         _ -> {
@@ -76,6 +76,7 @@ final class KeyFilterTest {
 
     assertThat(filter.mayContain(createKey())).isTrue();
     assertThat(IntStream.range(0, 1000).anyMatch(_ -> filter.recordMiss())).isFalse();
+ assertThat(IntStream.range(0, KeyFilter.MISSES_PER_RETRY).anyMatch(_ -> filter.recordMiss())).isTrue();
   }
 
   @Test
