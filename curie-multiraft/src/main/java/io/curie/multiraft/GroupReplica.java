@@ -536,6 +536,19 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return log.getDetachedUpdates(id).readUpdates(lastIndex, lastTerm);
   }
 
+  /** The control group's entries serve no read, and never cease. */
+  @Override
+  public boolean mayDetachEntries() {
+    return id != GroupHost.CONTROL_GROUP;
+  }
+
+  @Override
+  public long tryPersistDetached(LogUpdate update, long previousTerm) {
+    long position = log.tryAppendDetached(id, update, previousTerm);
+    hasDetachedUpdates |= position >= 0;
+    return position;
+  }
+
   @Override
   public boolean canStoreCommands() {
     return log.hasSpace();

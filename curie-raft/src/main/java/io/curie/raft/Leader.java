@@ -38,6 +38,9 @@ public final class Leader implements Role {
   /** The last {@link CommitBound} of this term, or -1. */
   private long boundIndex = -1;
 
+  /** The ticks for which a voter without any disk reserve has been needed for a majority. */
+  private int exhaustedDiskTicks;
+
   private @Nullable Replicator transferTarget;
   private int transferTicks;
   private boolean isTimeoutNowDue;
@@ -194,6 +197,14 @@ public final class Leader implements Role {
     }
   }
 
+  void onDetachedReply(int node, RaftMessage.DetachedReply reply) {
+    Replicator replicator = findReplicator(node);
+    if (replicator != null) {
+      replicator.onDetachedReply(reply);
+      advanceCommitIndex();
+    }
+  }
+
   void onReadIndexRequest(int node, ReadIndexRequest request) {
     if (local.getMembership().isMember(node)) {
       forwardedReads.add(new ForwardedRead(node, request.round(), reads.joinNextRound()));
@@ -211,9 +222,7 @@ public final class Leader implements Role {
   }
 
   void advanceCommitIndex() {
-    long index =
-        getQuorumValue(
-            local.getDurableIndex(), voter -> voter.countsForQuorum() ? voter.getMatchIndex() : 0);
+    long index = getQuorumValue(local.getDurableIndex(), Replicator::getStoredIndex);
     if (local.getDurableIndex() <= boundIndex) {
       if (index >= firstIndex && index > local.state.commitIndex && endsWithCommitBound()) {
         appendNoOp();
@@ -238,9 +247,13 @@ public final class Leader implements Role {
     }
     reads.tick();
     replicators.forEach(Replicator::tick);
-    if (isBlockedByFullDisk() && knowsEveryCommit() && !endsWithCommitBound()) {
+    if (isBlockedByFullDisk()
+        && knowsEveryCommit()
+        && !endsWithCommitBound()
+        && !isCommittingDetachedEntries()) {
       appendCommitBound();
     }
+    offerDetachedEntries();
     if (transferTarget != null) {
       isTimeoutNowDue = true;
       if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
@@ -319,6 +332,31 @@ public final class Leader implements Role {
     if (knowsEveryCommit()) {
       local.readableTerm = term;
     }
+  }
+
+  /**
+   * Reads may wait for an uncommitted command. A voter that can store no more than that still
+   * commits it; see journal/bugs/full-disks-stop-reads.md.
+   */
+  private void offerDetachedEntries() {
+    boolean isExhausted = hasFullVoter() && !isMajority(true, Replicator::acceptsNeededCommands);
+    exhaustedDiskTicks = isExhausted ? exhaustedDiskTicks + 1 : 0;
+    if (isExhausted
+        && exhaustedDiskTicks % Timeouts.RESPONSE_TICKS == 0
+        && local.host.mayDetachEntries()
+        && hasUncommittedCommand()) {
+      otherVoters.forEach(Replicator::sendDetachedEntries);
+    }
+  }
+
+  private boolean hasUncommittedCommand() {
+    return local.log.getEntries(local.state.commitIndex, local.log.getLastIndex()).stream()
+        .anyMatch(entry -> entry.type() == Entry.Type.COMMAND);
+  }
+
+  /** A further {@link CommitBound} would postpone that commit again. */
+  private boolean isCommittingDetachedEntries() {
+    return getQuorumValue(Long.MAX_VALUE, Replicator::getDetachedIndex) > local.state.commitIndex;
   }
 
   private long findInheritedIndex() {
