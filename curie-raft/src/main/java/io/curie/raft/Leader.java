@@ -335,7 +335,7 @@ public final class Leader implements Role {
   }
 
   /**
-   * Reads may wait for an uncommitted command. A voter that can store no more than that still
+   * Reads may wait for an uncommitted command, or for one that only a ready leader proposes. A voter that can store no more than that still
    * commits it; see journal/bugs/full-disks-stop-reads.md.
    */
   private void offerDetachedEntries() {
@@ -344,7 +344,7 @@ public final class Leader implements Role {
     if (isExhausted
         && exhaustedDiskTicks % Timeouts.RESPONSE_TICKS == 0
         && local.host.mayDetachEntries()
-        && hasUncommittedCommand()) {
+        && (local.state.commitIndex < readyIndex || hasUncommittedCommand())) {
       otherVoters.forEach(Replicator::sendDetachedEntries);
     }
   }
