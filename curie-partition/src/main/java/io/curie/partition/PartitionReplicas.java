@@ -328,6 +328,11 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   @Override
+  public void releaseStoreSnapshots(long snapshotCount) {
+    services.snapshots().replaceFrames(snapshotCount, services.purges()::containsFormerValues);
+  }
+
+  @Override
   public void trimBacklog(int partition, VersionVector sequences) {
     getReplica(partition).trimBacklog(sequences);
   }

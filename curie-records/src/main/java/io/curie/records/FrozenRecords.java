@@ -71,6 +71,12 @@ public final class FrozenRecords implements AutoCloseable {
     return indexes.stream().anyMatch(index -> index.layout().getDefinition().equals(definition));
   }
 
+  /** Returns whether both have the same indexes. */
+  public boolean hasIndexesOf(FrozenRecords other) {
+    return indexes.size() == other.indexes.size()
+        && other.indexes.stream().allMatch(index -> hasIndex(index.layout().getDefinition()));
+  }
+
   /**
    * Like {@link IndexStore#createQuery}, for an index that it {@linkplain #hasIndex has}. Its task
    * needs no savepoints, and any thread may run its steps.

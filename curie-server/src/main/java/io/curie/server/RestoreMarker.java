@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -73,6 +75,24 @@ record RestoreMarker(Path logDirectory) {
       FileSync.syncPath(logDirectory);
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", temporary, e.toString());
+      if (lastLine.isEmpty()) {
+        removeFinalLine();
+      }
+    }
+  }
+
+  /** A truncation needs no free space. The marker's times must stay as they were. */
+  private void removeFinalLine() {
+    Path file = logDirectory.resolve(NAME);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      if (Files.readString(file, StandardCharsets.ISO_8859_1).endsWith(FINAL_LINE)) {
+        FileTime modificationTime = Files.getLastModifiedTime(file);
+        channel.truncate(channel.size() - FINAL_LINE.length());
+        Files.setLastModifiedTime(file, modificationTime);
+        channel.force(/* metaData= */ true);
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot truncate {}: {}", file, e.toString());
     }
   }
 

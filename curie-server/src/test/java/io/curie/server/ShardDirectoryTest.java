@@ -116,6 +116,26 @@ final class ShardDirectoryTest {
     assertThat(startShard(shard)).isNotEqualTo(identity);
   }
 
+  @Test
+  void rewriteInPlaceIsNoticedAfterARunThatCouldNotReplaceItsFinalMarker(@TempDir Path root)
+      throws Exception {
+    ShardDirectory shard = createShard(root);
+    String identity = startShard(shard);
+    shard.getRestoreMarker().writeFinalFile();
+    // Like a full disk, this fails each write of a new marker.
+    Files.createDirectories(shard.getLogPath().resolve("marker.tmp/file"));
+    assertThat(startShard(shard)).isEqualTo(identity);
+    assertThat(startShard(shard)).isEqualTo(identity);
+    Path endMark = Files.writeString(shard.getLogPath().resolve("end0"), "copied");
+    FileTime copyTime = Files.getLastModifiedTime(endMark);
+    Polling.sleep(Duration.ofMillis(150));
+
+    Files.setLastModifiedTime(Files.writeString(endMark, "copied"), copyTime);
+    runCommand(root, "chmod", "-R", "go-rwx", "shard0");
+
+    assertThat(startShard(shard)).isNotEqualTo(identity);
+  }
+
   private static void runCommand(Path directory, String... command) throws Exception {
     assertThat(new ProcessBuilder(command).directory(directory.toFile()).start().waitFor())
         .isZero();

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures in bulks, and writes to a record that is already purged. */
 final class PurgeScenarioTest {
@@ -129,9 +128,6 @@ final class PurgeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the snapshot keeps the rows that the purge has yet to delete",
-      withExceptions = AssertionError.class)
   void purgeWaitsForNoSnapshotThatOpensRightAfterItsErasure() {
     script.call(0, WRITE);
     script.call(0, new Request.EraseRecord(TABLE, "erased", null));

@@ -137,6 +137,33 @@ final class SnapshotScenarioTest {
     }
   }
 
+  @Test
+  void snapshotThatOpensRightAfterAnErasureOutlastsItsPurgeUnchanged() {
+    writeRecords(0, "old", 40);
+    sites.awaitConvergence();
+    // The purge waits for the other site, while the records change.
+    sites.isolate(1);
+    erase(0, "k3");
+    byte[] snapshot = openSnapshot(3600);
+    Map<String, RecordBody> records = scan(snapshot);
+    for (int index = 4; index < 60; index++) {
+      sites.update(0, "k" + index, Update.builder().set("status", "new"));
+    }
+    sites.delete(0, "k1");
+
+    new SiteOperator(sites, 0)
+        .waitUntil(
+            site ->
+                site.execute("erasure.status", Map.of("table", TABLE, "key", "k3"))
+                    .get("state")
+                    .equals(Value.of("purged")));
+
+    assertThat(scan(snapshot)).hasSize(39).isEqualTo(records);
+    assertIndexAgrees(snapshot, records);
+    erase(0, "k1");
+    assertThat(findError(snapshot, get("k1"))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
   private void eraseDuringSplit() {
     writeRecords(0, "old", 40);
     sites.awaitConvergence();

@@ -179,6 +179,13 @@ public final class PurgeQueue {
                         || scope.unerasedKeys.contains(key)));
   }
 
+  /** Returns whether {@code key} has {@link FormerValues} that wait for a purge or are in one. */
+  public boolean containsFormerValues(int partition, RecordKey key) {
+    return listScopeMaps()
+        .map(scopes -> scopes.get(partition))
+        .anyMatch(scope -> scope != null && scope.unerasedKeys.contains(key));
+  }
+
   private Stream<Map<Integer, Scope>> listScopeMaps() {
     return Stream.concat(Stream.of(waitingPartitions), batches.stream());
   }

@@ -42,6 +42,9 @@ public final class Purger {
 
     /** Drops the backlog that {@code sequences} covers, in an intact replica. */
     void trimBacklog(int partition, VersionVector sequences);
+
+    /** Lets the clients' snapshots give up the store's first {@code snapshotCount}, if they can. */
+    void releaseStoreSnapshots(long snapshotCount);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
@@ -265,6 +268,9 @@ public final class Purger {
       ready.add(preparedPurges.remove());
     }
     if (ready.isEmpty()) {
+      if (!preparedPurges.isEmpty()) {
+        replicas.releaseStoreSnapshots(preparedPurges.element().snapshotCount());
+      }
       return false;
     }
     List<Integer> partitions =

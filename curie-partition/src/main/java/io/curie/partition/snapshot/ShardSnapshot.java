@@ -11,7 +11,10 @@ import io.curie.storage.SharedSnapshot;
 import io.curie.storage.StoreSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.function.BiPredicate;
+import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,13 +25,17 @@ import org.jspecify.annotations.Nullable;
  * A shard's part of one snapshot. Its replicas reach the pin at different times and go on, but they
  * share their indexes. So they are frozen together, in a <em>frame</em>, in which another thread
  * sets back the records that have changed since each one's pin. Late replicas get a frame of their
- * own.
+ * own. A purge can have all frames replaced by one of the present store, so that the snapshot keeps
+ * no file with the data of an earlier erasure.
  */
 final class ShardSnapshot {
   /** How long the first frame waits for all replicas. Each further one waits twice as long. */
   private static final Duration FRAME_DELAY = Duration.ofMillis(100);
 
   private static final long MAX_REWOUND_BYTES = 32 << 20;
+
+  /** Bounds the keys that the shard's thread lists for the replacement of the frames. */
+  private static final int MAX_REPLACEMENT_CHANGE_COUNT = 1 << 16;
 
   /** A replica that waits for its frame, and the store at its pin. */
   private record Waiting(SnapshotReplica replica, SharedSnapshot atPin) {}
@@ -46,11 +53,18 @@ final class ShardSnapshot {
   private int timerRevision;
   private boolean isClosed;
 
+  /** The number of store snapshots that were opened before the oldest one that this keeps. */
+  private long storeSnapshotOrdinal;
+
+  private boolean areFramesReplaceable = true;
+  private boolean isReplacingFrames;
+
   ShardSnapshot(Environment environment, IndexStore indexes, LongPredicate hasMemoryFor) {
     scheduler = environment.scheduler();
     startNanos = environment.clock().getMonotonicNanos();
     this.indexes = indexes;
     this.hasMemoryFor = hasMemoryFor;
+    storeSnapshotOrdinal = indexes.getStore().getOpenedSnapshotCount();
   }
 
   @Nullable SnapshotReplica findReplica(int partition) {
@@ -124,6 +138,78 @@ final class ShardSnapshot {
                 installFrame(frame, members, isComplete);
               });
     }
+  }
+
+  /** Prevents {@link #replaceFrames}, after a change that it must not or cannot set back. */
+  void retainFrames() {
+    areFramesReplaceable = false;
+  }
+
+  /**
+   * Starts to move the replicas to a frame of the present store, if they keep one of its first {@code
+   * snapshotCount} snapshots. They keep their frames if too much has changed since the pin, or a key
+   * that matches {@code isPurging}, whose former values the new frame would still return.
+   */
+  void replaceFrames(long snapshotCount, BiPredicate<Integer, RecordKey> isPurging) {
+    List<SnapshotReplica> members = List.copyOf(replicas.values());
+    if (!areFramesReplaceable
+        || isReplacingFrames
+        || storeSnapshotOrdinal >= snapshotCount
+        || members.stream().anyMatch(member -> member.findFrame() == null)) {
+      return;
+    }
+    long frameBytes = indexes.estimateFrozenBytes();
+    Map<SnapshotReplica, List<RecordKey>> keysByMember = listChangedKeys(members, isPurging);
+    if (keysByMember == null || !hasMemoryFor.test(frameBytes)) {
+      retainFrames();
+      return;
+    }
+    List<Rewind> rewinds = new ArrayList<>();
+    keysByMember.forEach(
+        (member, keys) ->
+            rewinds.add(
+                new Rewind(member.getId(), keys, requireNonNull(member.findFrame()).openReader())));
+    List<FrozenRecords> formerFrames = List.copyOf(frames);
+    long formerBytes = heldBytes;
+    long ordinal = indexes.getStore().getOpenedSnapshotCount();
+    var frame = new FrozenRecords(indexes);
+    isReplacingFrames = true;
+    indexes
+        .getStore()
+        .readInBackground(
+            () -> formerFrames.stream().allMatch(frame::hasIndexesOf) && rewindRecords(frame, rewinds),
+            isComplete -> {
+              isReplacingFrames = false;
+              rewinds.forEach(rewind -> rewind.atPin().close());
+              if (isClosed || !isComplete || !hasMemoryFor.test(frame.getRewoundBytes())) {
+                retainFrames();
+                frame.close();
+                return;
+              }
+              installFrame(frame, members, /* isComplete= */ true);
+              heldBytes += frameBytes - formerBytes;
+              frames.removeAll(formerFrames);
+              formerFrames.forEach(FrozenRecords::close);
+              storeSnapshotOrdinal = ordinal;
+            });
+  }
+
+  /** Returns null if the keys are too many or unknown, or if one matches {@code isPurging}. */
+  private static @Nullable Map<SnapshotReplica, List<RecordKey>> listChangedKeys(
+      List<SnapshotReplica> members, BiPredicate<Integer, RecordKey> isPurging) {
+    if (members.stream().mapToLong(SnapshotReplica::getChangeCount).sum()
+        > MAX_REPLACEMENT_CHANGE_COUNT) {
+      return null;
+    }
+    Map<SnapshotReplica, List<RecordKey>> keysByMember = new LinkedHashMap<>();
+    for (SnapshotReplica member : members) {
+      List<RecordKey> keys = member.listChangedKeys();
+      if (keys == null || keys.stream().anyMatch(key -> isPurging.test(member.getId(), key))) {
+        return null;
+      }
+      keysByMember.put(member, keys);
+    }
+    return keysByMember;
   }
 
   void close() {

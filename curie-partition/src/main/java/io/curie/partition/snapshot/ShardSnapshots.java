@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots that a shard keeps. They are on its heap, so a restart loses them. */
@@ -96,6 +97,7 @@ public final class ShardSnapshots {
       SnapshotReplica replica = snapshot.findReplica(partition);
       if (replica != null) {
         replica.setLiveState(state);
+        snapshot.retainFrames();
       }
     }
   }
@@ -125,10 +127,18 @@ public final class ShardSnapshots {
   public void recordErasure(int partition, RecordKey key) {
     for (ShardSnapshot snapshot : snapshots.values()) {
       SnapshotReplica replica = snapshot.findReplica(partition);
-      if (replica != null && replica.recordErasure(key) > getMaxErasureCount()) {
-        snapshot.removeReplica(partition);
+      if (replica != null) {
+        snapshot.retainFrames();
+        if (replica.recordErasure(key) > getMaxErasureCount()) {
+          snapshot.removeReplica(partition);
+        }
       }
     }
+  }
+
+  /** See {@link ShardSnapshot#replaceFrames}. */
+  public void replaceFrames(long snapshotCount, BiPredicate<Integer, RecordKey> isPurging) {
+    snapshots.values().forEach(snapshot -> snapshot.replaceFrames(snapshotCount, isPurging));
   }
 
   /** Must precede the admission of a catch-up, which changes too many records to set them back. */
@@ -139,6 +149,7 @@ public final class ShardSnapshots {
         snapshot.removeReplica(partition);
       } else if (snapshot.findReplica(partition) != null) {
         snapshot.freezeWaitingReplicas();
+        snapshot.retainFrames();
       }
     }
     if (erasedKeys != null) {

@@ -104,9 +104,13 @@ public final class SnapshotReplica implements RecordSource {
     return localTip;
   }
 
+  long getChangeCount() {
+    return getLiveState().getChangePosition() - feedPosition;
+  }
+
   /** Returns the keys that may have changed since the pin, or null if they are too many. */
   @Nullable List<RecordKey> listChangedKeys() {
-    long changeCount = getLiveState().getChangePosition() - feedPosition;
+    long changeCount = getChangeCount();
     return changeCount > MAX_REWOUND_CHANGE_COUNT
         ? null
         : getLiveState().readChanges(feedPosition, (int) changeCount);
