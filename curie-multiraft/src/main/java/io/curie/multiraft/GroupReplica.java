@@ -16,6 +16,7 @@ import io.curie.raft.RaftMessage;
 import io.curie.raft.ReadRound;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
+import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.util.List;
 import java.util.function.Consumer;
@@ -540,6 +541,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public boolean mayDetachEntries() {
     return id != GroupHost.CONTROL_GROUP;
+  }
+
+  @Override
+  public boolean mayDelayReads(byte[] command) {
+    return getStateMachine().getWorkClass(command) == WorkClass.REMOTE_APPLY;
   }
 
   @Override

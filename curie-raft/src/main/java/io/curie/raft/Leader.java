@@ -344,14 +344,14 @@ public final class Leader implements Role {
     if (isExhausted
         && exhaustedDiskTicks % Timeouts.RESPONSE_TICKS == 0
         && local.host.mayDetachEntries()
-        && (local.state.commitIndex < readyIndex || hasUncommittedCommand())) {
+        && (local.state.commitIndex < readyIndex || hasAwaitedCommand())) {
       otherVoters.forEach(Replicator::sendDetachedEntries);
     }
   }
 
-  private boolean hasUncommittedCommand() {
+  private boolean hasAwaitedCommand() {
     return local.log.getEntries(local.state.commitIndex, local.log.getLastIndex()).stream()
-        .anyMatch(entry -> entry.type() == Entry.Type.COMMAND);
+        .anyMatch(entry -> entry.type() == Entry.Type.COMMAND && local.host.mayDelayReads(entry.data()));
   }
 
   /** A further {@link CommitBound} would postpone that commit again. */

@@ -39,6 +39,11 @@ public interface RaftHost {
     return false;
   }
 
+  /** Returns whether reads may wait until {@code command} is committed. */
+  default boolean mayDelayReads(byte[] command) {
+    return false;
+  }
+
   /**
    * Like {@link #persist}, for entries that {@link #readDetachedUpdates} must return from now on.
    * Returns -1, without any effect, if the disk has no space for them.
