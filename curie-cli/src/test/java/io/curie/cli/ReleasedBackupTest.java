@@ -110,6 +110,7 @@ final class ReleasedBackupTest {
     var shape = new ClusterShape(1, 1, 2, 1, /* tls= */ false, ClusterShape.ANY_PORT);
     try (DevCluster cluster = DevCluster.create(directory.resolve("cluster"), shape)) {
       restoreFixture(cluster);
+      execute("site retire site0 --yes").assertSuccess();
       execute("delete cases-before 17 --overwrite").assertSuccess();
       execute("delete visits 17 --overwrite").assertSuccess();
 
