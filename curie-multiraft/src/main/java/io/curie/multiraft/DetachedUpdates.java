@@ -18,8 +18,8 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's intact entries after a gap in its log, which damage or a full disk has left. They may be the only copies, so the store
- * keeps them until the replica is refilled.
+ * A replica's intact entries after a gap in its log, which damage or a full disk has left. They may
+ * be the only copies, so the store keeps them until the replica is refilled.
  *
  * <p>Row {@code "gd" + group + term + index} in {@link StoreTable#METADATA} is a {@link LogOffer}
  * of one entry.

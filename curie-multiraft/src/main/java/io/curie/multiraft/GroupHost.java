@@ -209,25 +209,25 @@ public final class GroupHost {
   }
 
   /**
-   * States that some block of the store cannot be read. The replicas still vote and
-   * store entries, but they neither lead nor send a snapshot while a sound voter can.
+   * States that some block of the store cannot be read. The replicas still vote and store entries,
+   * but they neither lead nor send a snapshot while a sound voter can.
    */
   public void markDamaged() {
     peers.markDamaged();
   }
 
   /**
-   * Keeps the replicas of {@code groupIds} from reading their states, which have halted this damaged
-   * shard. They apply nothing and serve no request, but they vote and store a bounded log, so another
-   * replica can lead. It must precede {@link #start}.
+   * Keeps the replicas of {@code groupIds} from reading their states, which have halted this
+   * damaged shard. They apply nothing and serve no request, but they vote and store a bounded log,
+   * so another replica can lead. It must precede {@link #start}.
    */
   public void suspendReplicas(Set<Integer> groupIds) {
     suspendedGroupIds = groupIds;
   }
 
   /**
-   * Returns whether a replica is suspended, and other voters have all that this shard had applied at
-   * its start. They also have the later entries, since those needed a majority.
+   * Returns whether a replica is suspended, and other voters have all that this shard had applied
+   * at its start. They also have the later entries, since those needed a majority.
    */
   public boolean canReplaceSuspendedStates(Map<Integer, List<LogRun>> runsByNode) {
     return replicas.stream().anyMatch(replica -> replica.isSuspended)
@@ -636,7 +636,10 @@ public final class GroupHost {
       // The leader resends the entries when a later heartbeat reveals the gap.
       case RaftMessage.Append _, RaftMessage.LogOffer _ ->
           message.entries().isEmpty()
-              || !(isApplyLagging || log.isSyncLagging() || log.isLogCongested() || hasFullSuspendedLog(replica));
+              || !(isApplyLagging
+                  || log.isSyncLagging()
+                  || log.isLogCongested()
+                  || hasFullSuspendedLog(replica));
       case RaftMessage.VoteRequest _ ->
           replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;

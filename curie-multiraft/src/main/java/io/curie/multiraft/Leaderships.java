@@ -48,7 +48,9 @@ final class Leaderships {
     }
   }
 
-  /** Offers the leadership to any voter, since a damaged one may have an intact copy of the group. */
+  /**
+   * Offers the leadership to any voter, since a damaged one may have an intact copy of the group.
+   */
   void handOverToAnyVoter(GroupReplica<?> replica) {
     Leader leader = replica.raft.getLeader();
     if (leader != null) {

@@ -469,7 +469,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
     Consumer<Freshness> onReadable =
         measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT));
-    services.records().load(partition, List.of(key), () -> readGate.awaitKey(key, onReadable));
+    services
+        .records()
+        .load(
+            partition,
+            isIntact() ? List.of(key) : List.of(),
+            () -> readGate.awaitKey(key, onReadable));
   }
 
   @Override

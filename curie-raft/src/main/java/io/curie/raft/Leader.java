@@ -335,8 +335,9 @@ public final class Leader implements Role {
   }
 
   /**
-   * Reads may wait for an uncommitted command, or for one that only a ready leader proposes. A voter that can store no more than that still
-   * commits it; see journal/bugs/full-disks-stop-reads.md.
+   * Reads may wait for an uncommitted command, or for one that only a ready leader proposes. A
+   * voter that can store no more than that still commits it; see
+   * journal/bugs/full-disks-stop-reads.md.
    */
   private void offerDetachedEntries() {
     boolean isExhausted = hasFullVoter() && !isMajority(true, Replicator::acceptsNeededCommands);
@@ -351,7 +352,8 @@ public final class Leader implements Role {
 
   private boolean hasAwaitedCommand() {
     return local.log.getEntries(local.state.commitIndex, local.log.getLastIndex()).stream()
-        .anyMatch(entry -> entry.type() == Entry.Type.COMMAND && local.host.mayDelayReads(entry.data()));
+        .anyMatch(
+            entry -> entry.type() == Entry.Type.COMMAND && local.host.mayDelayReads(entry.data()));
   }
 
   /** A further {@link CommitBound} would postpone that commit again. */

@@ -117,8 +117,8 @@ public sealed interface RaftMessage {
   }
 
   /**
-   * Asks a voter that has no disk space to catch up to store only the uncommitted {@code entries}. It
-   * keeps them apart from its log, like those after a gap, and votes by their end.
+   * Asks a voter that has no disk space to catch up to store only the uncommitted {@code entries}.
+   * It keeps them apart from its log, like those after a gap, and votes by their end.
    */
   @Tag(10)
   record DetachedAppend(long term, long commitIndex, long commitTerm, List<Entry> entries)

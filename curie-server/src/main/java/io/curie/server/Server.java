@@ -134,7 +134,8 @@ public final class Server implements AutoCloseable {
   private synchronized boolean pollIsRefillDue() {
     return !resources.isEmpty()
         && hosts.stream().anyMatch(ShardHost::isDamaged)
-        && (hosts.stream().filter(ShardHost::pollCanRestart).toList().size() == hosts.size() || hosts.stream().anyMatch(ShardHost::canReplaceStore));
+        && (hosts.stream().filter(ShardHost::pollCanRestart).toList().size() == hosts.size()
+            || hosts.stream().anyMatch(ShardHost::canReplaceStore));
   }
 
   /** Throws if no machine could start with {@code config}. It opens no file and no port. */

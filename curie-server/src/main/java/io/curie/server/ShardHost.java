@@ -94,6 +94,7 @@ final class ShardHost implements Backend {
       LOG.error(
           "{} runs on damaged files, because its peers cannot refill it yet", network.getAddress());
       shard.markDamaged(storage.hasInconsistentIndex());
+      shard.suspendReplicas(storage.failedPartitions());
     }
     if (isSalvage) {
       shard.restrictToSalvage();
@@ -159,6 +160,11 @@ final class ShardHost implements Backend {
   /** See {@link Shard#pollCanRestart}. It blocks, so it must not run on the shard's loop. */
   boolean pollCanRestart() {
     return gateway.getLoop().submitGuarded(shard::pollCanRestart).syncUninterruptibly().getNow();
+  }
+
+  /** See {@link Shard#canReplaceStore}. It blocks, so it must not run on the shard's loop. */
+  boolean canReplaceStore() {
+    return gateway.getLoop().submitGuarded(shard::canReplaceStore).syncUninterruptibly().getNow();
   }
 
   Gateway getGateway() {

@@ -464,7 +464,7 @@ final class RocksEngine implements Engine {
 
   private byte @Nullable [] decodeRow(StoreTable table, byte[] key, byte @Nullable [] row) {
     try {
-    return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
+      return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
     } catch (StoreException e) {
       throw e.attributeToRow(table, key);
     }

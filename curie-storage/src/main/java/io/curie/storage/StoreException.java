@@ -23,7 +23,9 @@ public sealed class StoreException extends RuntimeException
     return partition;
   }
 
-  /** Records that the failed read was of {@code key}, or began there, and returns this exception. */
+  /**
+   * Records that the failed read was of {@code key}, or began there, and returns this exception.
+   */
   StoreException attributeToRow(StoreTable table, byte[] key) {
     partition =
         switch (table) {

@@ -175,7 +175,15 @@ final class ValueCollector {
         KeyRange range = KeyRange.ofPrefix(StoreKeys.getPartitionPrefix(partition));
         emptyPartitions.set(partition);
         try (var rows =
-            new RocksCursor(database, StoreTable.RECORDS, records, options, range, false, (_, row) -> row, _ -> {})) {
+            new RocksCursor(
+                database,
+                StoreTable.RECORDS,
+                records,
+                options,
+                range,
+                false,
+                (_, row) -> row,
+                _ -> {})) {
           while (rows.next()) {
             checkInterrupt();
             emptyPartitions.clear(partition);

@@ -76,7 +76,8 @@ final class KeyFilterTest {
 
     assertThat(filter.mayContain(createKey())).isTrue();
     assertThat(IntStream.range(0, 1000).anyMatch(_ -> filter.recordMiss())).isFalse();
- assertThat(IntStream.range(0, KeyFilter.MISSES_PER_RETRY).anyMatch(_ -> filter.recordMiss())).isTrue();
+    assertThat(IntStream.range(0, KeyFilter.MISSES_PER_RETRY).anyMatch(_ -> filter.recordMiss()))
+        .isTrue();
   }
 
   @Test

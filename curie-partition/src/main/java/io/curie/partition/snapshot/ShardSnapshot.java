@@ -1,5 +1,7 @@
 package io.curie.partition.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.control.api.Pin;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.PartitionState;
@@ -13,11 +15,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.function.BiPredicate;
-import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -146,9 +147,9 @@ final class ShardSnapshot {
   }
 
   /**
-   * Starts to move the replicas to a frame of the present store, if they keep one of its first {@code
-   * snapshotCount} snapshots. They keep their frames if too much has changed since the pin, or a key
-   * that matches {@code isPurging}, whose former values the new frame would still return.
+   * Starts to move the replicas to a frame of the present store, if they keep one of its first
+   * {@code snapshotCount} snapshots. They keep their frames if too much has changed since the pin,
+   * or a key that matches {@code isPurging}, whose former values the new frame would still return.
    */
   void replaceFrames(long snapshotCount, BiPredicate<Integer, RecordKey> isPurging) {
     List<SnapshotReplica> members = List.copyOf(replicas.values());
@@ -177,7 +178,9 @@ final class ShardSnapshot {
     indexes
         .getStore()
         .readInBackground(
-            () -> formerFrames.stream().allMatch(frame::hasIndexesOf) && rewindRecords(frame, rewinds),
+            () ->
+                formerFrames.stream().allMatch(frame::hasIndexesOf)
+                    && rewindRecords(frame, rewinds),
             isComplete -> {
               isReplacingFrames = false;
               rewinds.forEach(rewind -> rewind.atPin().close());
