@@ -5,7 +5,7 @@
 - **Cause:** a shard ran one purge at a time. An erasure behind a waiting purge started its own only afterward, and then waited for all snapshots that were open by then.
 - **Fix:** the next purge deletes its rows and copies its value files while the earlier ones wait. Each then waits only for the snapshots and the value files of its own time.
 - **Cost:** the originals of those files stay beside their copies. So further purges queue as before once the retained files exceed an eighth of the shard's values, and 256 MiB.
-- **What remains:** a snapshot that opens before a purge has deleted its rows still delays it. The backlog, the term history and the value files then hold the erased values,
-  and a RocksDB snapshot retains all column families. The backlog must first reach the other sites, which may take 15 s. So either the opening waits that long, or the snapshot ends within its lease, or the purge waits.
-  A fix needs snapshots of single tables and value files that can be redirected under a reader, and was not attempted.
-- **Tests:** `PurgeScenarioTest.queuedPurgeWaitsForNoSnapshotThatOpensAMinuteAfterItsErasure`, `ValueFilesTest.purgeIgnoresTheReadersOfFilesThatWereRetiredLater`.
+- **Snapshots right after an erasure:** one that opens before the purge has deleted its rows keeps the backlog, the term history and the value files, since a RocksDB snapshot retains all column families. The waiting purge now has it frozen again on the present store,
+  with the records that have changed since its pin set back from its former frame, as at its opening. That costs a second copy of the index leaves meanwhile, and up to 32 MiB of heap.
+- **What remains:** the snapshot keeps its frame, and the purge waits, if it has seen an erasure, a catch-up, a refill, a change of indexes or too many changes, or if a changed key's former values are being purged.
+- **Tests:** `PurgeScenarioTest.queuedPurgeWaitsForNoSnapshotThatOpensAMinuteAfterItsErasure`, `purgeWaitsForNoSnapshotThatOpensRightAfterItsErasure`, `SnapshotScenarioTest.snapshotThatOpensRightAfterAnErasureOutlastsItsPurgeUnchanged`, `ValueFilesTest.purgeIgnoresTheReadersOfFilesThatWereRetiredLater`.
