@@ -166,6 +166,7 @@ public final class GroupHost {
       if (suspendedGroupIds.contains(replica.getId()) && replica.getId() != CONTROL_GROUP) {
         LOGGER.error("The replica of group={} has a bad block, and only votes", replica.getId());
         replica.isSuspended = true;
+        replica.suspensionIndex = replica.getLastIndex();
       }
     }
   }
@@ -648,7 +649,8 @@ public final class GroupHost {
 
   private boolean hasFullSuspendedLog(GroupReplica<?> replica) {
     return replica.isSuspended
-        && replica.getUnappliedBytes() > environment.tuning().retainedLogBytes() / replicas.size();
+        && replica.raft.getLog().getSizeBytes(replica.suspensionIndex, replica.getLastIndex())
+            > environment.tuning().retainedLogBytes() / replicas.size();
   }
 
   /** Turns every replica recovering, in the same log write that starts a new generation. */

@@ -42,6 +42,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** See {@link GroupHost#suspendReplicas}. */
   boolean isSuspended;
 
+  /** The last entry that the log had at the suspension. */
+  long suspensionIndex;
+
   private final int id;
   private final StoredReplica stored;
   private final Environment environment;

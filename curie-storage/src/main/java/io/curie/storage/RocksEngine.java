@@ -463,11 +463,7 @@ final class RocksEngine implements Engine {
   }
 
   private byte @Nullable [] decodeRow(StoreTable table, byte[] key, byte @Nullable [] row) {
-    try {
-      return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
-    } catch (StoreException e) {
-      throw e.attributeToRow(table, key);
-    }
+    return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
   }
 
   private StoreCursor openCursorWithOptions(
@@ -482,7 +478,7 @@ final class RocksEngine implements Engine {
             options,
             range,
             reverse,
-            (key, row) -> Objects.requireNonNull(decodeRow(table, key, row)),
+            table == StoreTable.RECORDS ? valueFiles::readValue : (_, row) -> row,
             closed -> {
               openCursors.remove(closed);
               reader.close();

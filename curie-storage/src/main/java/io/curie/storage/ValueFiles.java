@@ -113,7 +113,11 @@ final class ValueFiles implements Closeable {
     if (pointer == null) {
       return decoded.inlineBytes();
     }
-    return getState(pointer.fileNumber()).file.readValue(key, pointer, decoded.inlineBytes());
+    try {
+      return getState(pointer.fileNumber()).file.readValue(key, pointer, decoded.inlineBytes());
+    } catch (StoreException e) {
+      throw e.attributeToRow(StoreTable.RECORDS, key);
+    }
   }
 
   /** Makes {@code files} readable, and lists them in the first batch that points into them. */
