@@ -8,7 +8,6 @@ import io.curie.multiraft.GroupMessage.SnapshotChunk;
 import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.ShardState.StoredReplica;
-import io.curie.raft.LogPrefix;
 import io.curie.raft.Membership;
 import io.curie.raft.Raft;
 import io.curie.raft.RaftMessage;
@@ -20,7 +19,6 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,7 +43,6 @@ public final class GroupHost {
   private static final int BACKLOG_BYTES = 256 << 10;
   private static final int BACKLOG_ENTRY_COUNT = 256;
   private static final int SPACE_CHECK_TICKS = 4;
-  private static final int DAMAGED_HANDOVER_TICKS = 40;
   private static final int MARK_EXCHANGE_TICKS = 10;
   private static final int MARK_PERSISTENCE_TICKS = 20;
 
@@ -64,6 +61,7 @@ public final class GroupHost {
   private final SpoolSpace spoolSpace;
   private final SnapshotSenders snapshotSenders;
   private final SnapshotReceivers snapshotReceivers;
+  private final ReplicaSuspension suspension = new ReplicaSuspension();
   private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
 
   /** Destroyed replicas whose state is still being cleared. */
@@ -71,11 +69,6 @@ public final class GroupHost {
 
   /** An immutable copy in order of id, so that callbacks may create and destroy replicas. */
   private List<GroupReplica<?>> replicas = List.of();
-
-  private Set<Integer> suspendedGroupIds = Set.of();
-
-  /** The entries that each replica with a state had applied at the start. */
-  private final List<LogRun> startRuns = new ArrayList<>();
 
   private long tickCount;
   private long nextTakeoverTick;
@@ -132,7 +125,7 @@ public final class GroupHost {
       unclearedReplicas.put(groupId, replica);
     }
     List.copyOf(log.state.replicas.keySet()).forEach(this::openReplica);
-    replicas.forEach(this::prepareSuspension);
+    suspension.suspendReplicas(replicas, environment.tuning().retainedLogBytes());
     replay.restoreEntries(replicasById);
     if (!isIntact) {
       LOGGER.error("The write-ahead log of {} is corrupt or incomplete", environment.address());
@@ -157,18 +150,6 @@ public final class GroupHost {
     }
     environment.scheduler().repeat(Raft.TICK, this::tick);
     driver.requestRun();
-  }
-
-  private void prepareSuspension(GroupReplica<?> replica) {
-    if (!suspendedGroupIds.isEmpty() && replica.hasState()) {
-      LogPrefix applied = replica.raft.getLog().getPrefix(replica.getAppliedIndex());
-      startRuns.add(new LogRun(replica.getId(), 0, applied.index(), applied.term()));
-      if (suspendedGroupIds.contains(replica.getId()) && replica.getId() != CONTROL_GROUP) {
-        LOGGER.error("The replica of group={} has a bad block, and only votes", replica.getId());
-        replica.isSuspended = true;
-        replica.suspensionIndex = replica.getLastIndex();
-      }
-    }
   }
 
   /**
@@ -217,30 +198,8 @@ public final class GroupHost {
     peers.markDamaged();
   }
 
-  /**
-   * Keeps the replicas of {@code groupIds} from reading their states, which have halted this
-   * damaged shard. They apply nothing and serve no request, but they vote and store a bounded log,
-   * so another replica can lead. It must precede {@link #start}.
-   */
-  public void suspendReplicas(Set<Integer> groupIds) {
-    suspendedGroupIds = groupIds;
-  }
-
-  /**
-   * Returns whether a replica is suspended, and other voters have all that this shard had applied
-   * at its start. They also have the later entries, since those needed a majority.
-   */
-  public boolean canReplaceSuspendedStates(Map<Integer, List<LogRun>> runsByNode) {
-    return replicas.stream().anyMatch(replica -> replica.isSuspended)
-        && startRuns.stream()
-            .allMatch(
-                applied -> {
-                  GroupReplica<?> replica = replicasById.get(applied.groupId());
-                  return replica == null
-                      || replica.getLatestMembership().voters().stream()
-                          .flatMap(node -> runsByNode.getOrDefault(node, List.of()).stream())
-                          .anyMatch(run -> run.covers(applied));
-                });
+  public ReplicaSuspension getSuspension() {
+    return suspension;
   }
 
   public boolean isDamaged() {
@@ -266,15 +225,7 @@ public final class GroupHost {
   /** Returns the entries that this shard can give to a peer that has lost them. */
   public List<LogRun> listLogRuns() {
     var runs = new LogRuns();
-    for (GroupReplica<?> replica : replicas) {
-      if (hasValidLog(replica)) {
-        LogPrefix end = replica.raft.getLog().getPrefix(replica.getLastIndex());
-        runs.addPrefix(replica.getId(), end);
-        if (replica.raft.hasDetachedLog()) {
-          log.getDetachedUpdates(replica.getId()).addRuns(end, runs);
-        }
-      }
-    }
+    replicas.stream().filter(this::hasValidLog).forEach(replica -> replica.addLogRuns(runs));
     return runs.listRuns();
   }
 
@@ -293,8 +244,6 @@ public final class GroupHost {
     }
     switch (message) {
       case Batch batch -> receiveBatch(source.node(), batch);
-      // Clearing the state would read it. The sender repeats a rejected offer at once.
-      case SnapshotOffer offer when isSuspended(offer.id().groupId()) -> {}
       case SnapshotOffer offer ->
           snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
       case GroupMessage.SpoolOffer(var id) ->
@@ -326,11 +275,6 @@ public final class GroupHost {
       }
     }
     driver.requestRun();
-  }
-
-  private boolean isSuspended(int groupId) {
-    GroupReplica<?> replica = replicasById.get(groupId);
-    return replica != null && replica.isSuspended;
   }
 
   /**
@@ -640,17 +584,11 @@ public final class GroupHost {
               || !(isApplyLagging
                   || log.isSyncLagging()
                   || log.isLogCongested()
-                  || hasFullSuspendedLog(replica));
+                  || replica.isLogFull());
       case RaftMessage.VoteRequest _ ->
           replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;
     };
-  }
-
-  private boolean hasFullSuspendedLog(GroupReplica<?> replica) {
-    return replica.isSuspended
-        && replica.raft.getLog().getSizeBytes(replica.suspensionIndex, replica.getLastIndex())
-            > environment.tuning().retainedLogBytes() / replicas.size();
   }
 
   /** Turns every replica recovering, in the same log write that starts a new generation. */
@@ -693,12 +631,7 @@ public final class GroupHost {
       lostLeadershipCount += replica.pollLostLeadershipCount();
       if (!replica.isDestroyed()) {
         leaderships.handOverUnstartedLeadership(replica);
-        boolean isHandingOver = isDamaged() && leaderships.handOverToSoundVoter(replica);
-        if (!isHandingOver
-            && (replica.isSuspended || tickCount < replica.nextSnapshotTick)
-            && tickCount % DAMAGED_HANDOVER_TICKS == 0) {
-          leaderships.handOverToAnyVoter(replica);
-        }
+        boolean isHandingOver = isDamaged() && leaderships.handOverIfPossible(replica, tickCount);
         snapshotSenders.tick(replica, tickCount, /* mayStart= */ !isHandingOver);
       }
       driver.schedule(replica);

@@ -39,12 +39,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** The earliest tick for another snapshot, after one has met a bad block. */
   long nextSnapshotTick;
 
-  /** See {@link GroupHost#suspendReplicas}. */
-  boolean isSuspended;
-
-  /** The last entry that the log had at the suspension. */
-  long suspensionIndex;
-
   private final int id;
   private final StoredReplica stored;
   private final Environment environment;
@@ -68,6 +62,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   private long lostLeadershipCount;
   private boolean isDestroyed;
+  private boolean isSuspended;
+  private long maxGrowthBytes;
+  private long maxUnappliedBytes;
   private long deferredBytes;
   private boolean hasDetachedUpdates;
 
@@ -119,6 +116,35 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   boolean isDestroyed() {
     return isDestroyed;
+  }
+
+  /** See {@link ReplicaSuspension}. The log may still grow by {@code maxBytes}. */
+  void suspend(long maxBytes) {
+    isSuspended = true;
+    maxUnappliedBytes = Long.MIN_VALUE;
+    maxGrowthBytes = maxBytes;
+  }
+
+  boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Returns whether this replica is suspended, and must take no further entries. */
+  boolean isLogFull() {
+    if (isSuspended && maxUnappliedBytes == Long.MIN_VALUE) {
+      // The replay of the log restores the entries' sizes only after the suspension.
+      maxUnappliedBytes = getUnappliedBytes() + maxGrowthBytes;
+    }
+    return isSuspended && getUnappliedBytes() > maxUnappliedBytes;
+  }
+
+  /** Adds the entries that this replica can give to a peer to {@code runs}. */
+  void addLogRuns(LogRuns runs) {
+    LogPrefix end = raft.getLog().getPrefix(getLastIndex());
+    runs.addPrefix(id, end);
+    if (raft.hasDetachedLog()) {
+      log.getDetachedUpdates(id).addRuns(end, runs);
+    }
   }
 
   void tick(long tickCount, BackgroundCredit.Windows windows) {

@@ -7,6 +7,9 @@ import java.util.List;
 
 /** Adapts the leaders of a shard to its condition, which their {@link Raft}s do not know. */
 final class Leaderships {
+  /** Two damaged replicas that both cannot lead pass the leadership on at this interval. */
+  private static final int DAMAGED_HANDOVER_TICKS = 40;
+
   private final Clock clock;
   private final Peers peers;
   private final int localNode;
@@ -49,18 +52,11 @@ final class Leaderships {
   }
 
   /**
-   * Offers the leadership to any voter, since a damaged one may have an intact copy of the group.
+   * Returns whether {@code replica} of a damaged shard leads, but a voter without a damaged store
+   * will take over. If the replica itself has a bad block, any other voter is offered the
+   * leadership.
    */
-  void handOverToAnyVoter(GroupReplica<?> replica) {
-    Leader leader = replica.raft.getLeader();
-    if (leader != null) {
-      leader.listSuccessors().forEach(leader::transferLeadership);
-      replica.updateLeadership();
-    }
-  }
-
-  /** Returns whether {@code replica} leads, but a voter without a damaged store will take over. */
-  boolean handOverToSoundVoter(GroupReplica<?> replica) {
+  boolean handOverIfPossible(GroupReplica<?> replica, long tickCount) {
     Leader leader = replica.raft.getLeader();
     if (leader == null) {
       return false;
@@ -68,6 +64,10 @@ final class Leaderships {
     List<Integer> successors =
         leader.listSuccessors().stream().filter(node -> !peers.isDamaged(node)).toList();
     successors.forEach(leader::transferLeadership);
+    if ((replica.isSuspended() || tickCount < replica.nextSnapshotTick)
+        && tickCount % DAMAGED_HANDOVER_TICKS == 0) {
+      leader.listSuccessors().forEach(leader::transferLeadership);
+    }
     replica.updateLeadership();
     return !successors.isEmpty();
   }

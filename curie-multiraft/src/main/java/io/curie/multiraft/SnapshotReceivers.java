@@ -25,6 +25,10 @@ final class SnapshotReceivers {
   }
 
   void onOffer(@Nullable GroupReplica<?> replica, Address source, SnapshotOffer offer) {
+    if (replica != null && replica.isSuspended()) {
+      // Clearing the state would read it. The sender would repeat a rejected offer at once.
+      return;
+    }
     TransferId id = offer.id();
     SnapshotReceiver receiver = replica == null ? null : replica.snapshotReceiver;
     if (receiver != null && receiver.getId().equals(id)) {

@@ -191,9 +191,9 @@ public final class Shard {
     }
   }
 
-  /** See {@link GroupHost#suspendReplicas}. */
+  /** See {@link io.curie.multiraft.ReplicaSuspension}. */
   public void suspendReplicas(Set<Integer> partitions) {
-    groups.suspendReplicas(partitions);
+    groups.getSuspension().setGroupIds(partitions);
   }
 
   /**
@@ -201,7 +201,7 @@ public final class Shard {
    * to {@link #pollCanRestart}.
    */
   public boolean canReplaceStore() {
-    return groups.canReplaceSuspendedStates(refillCheck.listUndamagedRuns());
+    return groups.getSuspension().canReplaceStates(refillCheck.listUndamagedRuns());
   }
 
   private boolean isAwaitingRefill() {
