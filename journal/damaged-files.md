@@ -48,6 +48,8 @@ its store does not open, it opens that one table read-only, and writes its Raft 
 No vote or entry is lost, so safety depends on no peer. To lose no data either, the shard requires for each group a running, undamaged voter whose log reaches the checkpoint's applied index. It passes later entries on itself.
 The old store is quarantined with a copy of the log, so a salvage can read it. This is not done at the first halt, because a damaged shard keeps all partitions available, whereas these wait for their snapshots.
 
+Without such a voter, the shard [suspends the replica](bugs/damaged-shard-halts-again.md) whose row halted it.
+
 If the manifest, the metadata table or an owner file is lost, the checkpoint's votes and log ends are lost too. The shard then equals an empty disk: it may have acknowledged a write that only the absent peer holds, and no running node can tell. It must not vote before its refill.
 
 ## Bad sectors in the log

@@ -47,11 +47,9 @@ None of these has been reproduced with a control, and none has a test.
 ### Disks, memory and replication
 
 - A user's disk quota gives `EDQUOT` while `statfs` shows free space, so a node should halt instead of reporting `disk_full`. The reserve depends on `statfs` too. It has not been run.
-- A node that runs with a full disk cannot replace a `final` marker, so a later restore in place with `chmod -R` may go unnoticed.
-- A bad block halts the whole process, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) keeps halting. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. A failed read ends the scan of `KeyFilter` until the restart, which only slows reads of absent keys.
-- One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much.
+- A bad block of the shared indexes names no partition, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) halts whenever it is read. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. No test has the scrub repair a replica with value files.
+- One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much. A node deletes no quarantine by itself, because that may be the last copy for a salvage, so such a disk stays full until the [operator moves it](../docs/runbook.md#full-disk). That cause is not confirmed by a run.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
-- The first lookup of a prefix writes to the store and forces a checkpoint (`RoutedPrefixes`). That was not tried on a full disk.
 - A revert's plan excludes the other long reads of a small shard.
 
 ### Access, clients and import
@@ -103,7 +101,6 @@ Each counts as a bug until its cause is known.
 
 - Imports that change every row are [slower](reimporting-exports.md) than in 0.2.0: by 8% to 31% with `--overwrite`, and by 24% to 55% for an edited export. Logging only the changed fields should help.
 - Every catch-up counts as a [change of the catalog](catalog-epoch.md), so a site that loses partition 0 between the admission and its first read answers `no_quorum` even if no definition changed.
-- With a full disk and a second failure, keys without a pending entry [could be read](limits-of-the-fault-model.md), by a second read path. They are refused.
 - A client that abandons a request but keeps its connection cancels nothing, because the wire protocol has no cancel frame.
 - The rules by which old log entries replay (`Mutation.Rules`, `isVersion1Admission`, `Version1Rows`) are still in the live classes. They can go only if old directories must upgrade through 0.2.0.
 

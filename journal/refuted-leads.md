@@ -40,3 +40,10 @@ These suspicions were examined, and are no bugs.
 
 - By the code, `as_of` claims no later write if a coordinator's own clock is wrong, because the recipient takes the earlier of the two sites' times, as the manual says.
 - An unconfirmed node cannot tell whether its clock or its peer's is wrong, so only the longer retention loses no entry; the manual says so, and such an entry's `time` is that of its node.
+
+## Disks
+
+- By the code, the first lookup of a prefix waits for no checkpoint, and writes one small row a day, so a full disk does not delay it.
+- By the code, an interrupted replay of a spool loses nothing: its member gets a snapshot instead, which the manual now lists.
+- A leadership does not return for balance during a transfer, because `LeaderBalancer.grantLeadership` refuses that.
+- The cursors of `verify` or of a full sync cannot outlast `purged`, because the purge [waits for every obsolete file](bugs/purged-while-cursor-keeps-file.md), whoever reads it.
