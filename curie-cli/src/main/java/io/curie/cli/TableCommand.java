@@ -121,7 +121,7 @@ final class TableCommand {
     private List<String> tables;
 
     @ArgGroup(multiplicity = "1")
-    private Origin origin;
+    private Origin origin = new Origin();
 
     static final class Origin {
       @Option(
