@@ -137,11 +137,11 @@ final class TableCommand {
     @Override
     void run() throws IOException {
       ApiClient client = connect();
+      List<String> sources = origin.isOriginal ? List.of() : origin.sources;
       for (String table : tables) {
         client.send(
             ApiRequest.administer(
-                AdminOperation.TABLE_DECLARE_ORIGIN,
-                Map.of("table", table, "sources", origin.sources)));
+                AdminOperation.TABLE_DECLARE_ORIGIN, Map.of("table", table, "sources", sources)));
       }
     }
   }

@@ -123,7 +123,7 @@ public record ErasureReport(Map<String, SiteState> sites) {
   /** Returns whether a table that an earlier release may have copied delays the completion. */
   public boolean hasPossibleCopy() {
     return sites.values().stream()
-        .flatMap(site -> Stream.of(site.detail().split("; ")))
+        .flatMap(site -> Stream.of(site.detail().split("; ", -1)))
         .anyMatch(detail -> detail.startsWith(POSSIBLE_COPY) && !detail.endsWith("purging"));
   }
 
