@@ -52,6 +52,9 @@ Without such a voter, the shard [suspends the replica](bugs/damaged-shard-halts-
 
 If the manifest, the metadata table or an owner file is lost, the checkpoint's votes and log ends are lost too. The shard then equals an empty disk: it may have acknowledged a write that only the absent peer holds, and no running node can tell. It must not vote before its refill.
 
+An independent check agreed only for a lost metadata table. A lost manifest leaves that table's files intact, so RocksDB's repair of a copy might recover the votes. A lost owner file leaves all votes, and the shard's second owner file.
+Such a shard therefore differs from an empty disk, and both fixes are left to try. Its wait loses nothing, and needs a second failure.
+
 ## Bad sectors in the log
 
 The log survives a few garbled frames [on several nodes](bugs/two-bad-frames-stop-site.md), and one garbled end mark. Quarantining for a bad sector would lose that. So if exactly one segment or end mark has

@@ -11,19 +11,24 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Weak tests
 
-- The simulator requires a fault for `cursor_expired` only with 16 KiB of term history or more, which about 40% of its settings have. `curie check` excuses an expiry by any fault in the site.
+- The simulator excuses `no_quorum` during any local fault, even that of one node. It excuses the expiry of a snapshot by any two restarts in its site, or a change of its nodes.
 - For a batch in a rollback's image, the simulator does not check the order of its history entries or the ids of its values.
 - Several scenarios with one fixed seed fail after [a few more writes of the catalog](bugs/losing-index-definition-stops-serving.md), so other seeds may break them too.
 - `curie check` excuses a catch-up's first second in queries, because its clients cannot tell which changes came in one; `PromisesTest` checks that instead. The heal benchmark waits a second before it checks its cohort.
 - The simulator limits the time of an event and the number of events, but not a seed's total time.
-- `SlowMajorityTest` does not assert that it has seen an append of every partition.
-- `SiteRestoreTest` passes if the command sends no `closed_actors`.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
-- Neither `curie check` nor the simulator sends `omit_context`.
 - The simulator has no value files, so its disk images of earlier releases [missed a bug](bugs/old-row-read-as-escape.md) that halted upgraded nodes. No RocksDB fixture holds a record that a catch-up created.
-- No test runs the faults `site_failover` and `site_drain` of `curie check`.
 - `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
+
+## Limits with a fix left to try
+
+An independent check accepted no proof for these:
+
+- `curie erase` can exit with 0 [before a delayed write](limits-of-the-fault-model.md#a-site-says-purged-before-a-concurrent-write-arrives) reaches a log, and the audit log [can lose events](tls-and-audit.md#audit-log).
+- A revert misreads [a counter that a form of 0.3.0 created](bugs/revert-misreads-version-4-history.md).
+- An import takes [a rounded number](bugs/respelled-number-counts-as-edit.md) for an edit, and a repeated one adds back an edit that a user has removed. The copy of an imported edit [survives a delete](bugs/imported-edit-counts-after-assignment.md).
+- A restricted token's feed shows how often other records change. Discarded values and branch histories are never pruned.
 
 ## Suspected from the code
 
@@ -41,7 +46,7 @@ None of these has been reproduced with a control, and none has a test.
 - Seen in the simulator: if a salvage is rejoined into a new cluster, `site retire` does not know the other sites' former incarnations in it, so their history stays pending until they are retired by id.
 - `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease. That matters only if its node was wiped and serves again within 2 s, while a removed node still runs.
 - A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
-- The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped, and `curie check --reverts` runs only one job.
+- The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped, and
 - With `-DseedMultiplier`, about 1 in 4,000 seeds of `RevertPropertyTest` that mix forms with a job's assignment or removal differ from the model. A conflict has one number more or less, until a repetition or for good. In one, a user's form did not keep the increments that it had read after a blocked removal, and the revert reported the field as `kept`. None counted a job's increment, or any increment twice.
 
 ### Disks, memory and replication
