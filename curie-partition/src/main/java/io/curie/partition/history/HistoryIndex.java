@@ -12,6 +12,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.HistoryEntry;
 import io.curie.records.HistoryRows;
 import io.curie.records.RecordStore;
+import io.curie.runtime.SiteClock;
 import io.curie.storage.KeyRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -358,5 +359,10 @@ public record HistoryIndex(int partition) {
 
   private byte[] encodeJobKey(String job, RecordKey rowKey) {
     return startKey('j').writeString(job).writeRaw(rowKey.toBytes()).toByteArray();
+  }
+
+  /** Returns the present day, or 0 until most nodes of the site agree on the time. */
+  public static int getConfirmedDay(SiteClock clock) {
+    return clock.isConfirmed() ? getDay(clock.getWallMillis()) : 0;
   }
 }

@@ -15,9 +15,9 @@ import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamExchange;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Clock;
-import io.curie.runtime.SiteClock;
 import io.curie.runtime.work.WorkClass;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
@@ -150,17 +150,25 @@ final class HistoryLeader {
 
   /** Most nodes of this site, and another site if there is one, must have reached the day. */
   private int getConfirmedDay() {
-    SiteClock clock = services.environment().siteClock();
-    long nowMillis = clock.isConfirmed() ? clock.getWallMillis() : 0;
-    List<Long> asOfMillis = latestEpoch.get().asOfMillis();
-    long otherMillis =
+    int day = HistoryIndex.getConfirmedDay(services.environment().siteClock());
+    return Math.min(
+        day,
         streams.getLinks().stream()
             .filter(link -> !link.isRetired())
-            .mapToLong(
-                link -> link.getSite() < asOfMillis.size() ? asOfMillis.get(link.getSite()) : 0)
+            .mapToInt(this::getPeerDay)
             .max()
-            .orElse(nowMillis);
-    return HistoryIndex.getDay(Math.min(nowMillis, otherMillis));
+            .orElse(day));
+  }
+
+  /** The epoch's time also arrives through a relay, but stands still after the site's rebuild. */
+  private int getPeerDay(PeerLink link) {
+    List<Long> asOfMillis = latestEpoch.get().asOfMillis();
+    StreamMessage.Status status = link.getStatus();
+    return Math.max(
+        link.getSite() < asOfMillis.size()
+            ? HistoryIndex.getDay(asOfMillis.get(link.getSite()))
+            : 0,
+        status == null ? 0 : status.siteDay());
   }
 
   void receive(Address sender, HistoryMessage message) {

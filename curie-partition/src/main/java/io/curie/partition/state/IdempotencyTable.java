@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,21 +123,31 @@ final class IdempotencyTable {
     return row == null ? new OutcomeGroup() : OutcomeGroup.fromBytes(row);
   }
 
+  /** Changes no replicated state, so one replica may call it for a write that is not logged. */
+  boolean hasOutcome(WriteId id) {
+    return findOutcome(resolveId(id, () -> false, this::readGroup), this::readGroup) != null;
+  }
+
   /**
    * Returns the outcome of an earlier attempt of the write {@code id}, a refusal if another write
    * has used its key, or null if it must be evaluated.
    */
   @Nullable Outcome findOutcome(WriteId id) {
+    return findOutcome(id, this::openGroup);
+  }
+
+  private static @Nullable Outcome findOutcome(
+      WriteId id, Function<WriteId.Group, OutcomeGroup> groupLoader) {
     WriteId version2Id = id.version2Id();
     if (version2Id != null) {
-      Outcome outcome = openGroup(version2Id.group()).find(version2Id.slot());
+      Outcome outcome = groupLoader.apply(version2Id.group()).find(version2Id.slot());
       if (outcome != null && outcome.bodyDigest() == version2Id.bodyDigest()) {
         return outcome;
       } else if (outcome != null && !version2Id.group().equals(id.group())) {
         return KEY_REUSED;
       }
     }
-    OutcomeGroup outcomes = openGroup(id.group());
+    OutcomeGroup outcomes = groupLoader.apply(id.group());
     boolean isReused =
         outcomes.hasOtherDigest(id.bodyDigest())
             && (version2Id == null || outcomes.hasOtherDigest(version2Id.bodyDigest()));
@@ -150,17 +161,25 @@ final class IdempotencyTable {
    * @param isRecordAccessible whether a restricted caller may learn of other callers' writes
    */
   WriteId resolveId(WriteId id, BooleanSupplier isRecordAccessible) {
+    return resolveId(id, isRecordAccessible, this::openGroup);
+  }
+
+  private WriteId resolveId(
+      WriteId id,
+      BooleanSupplier isRecordAccessible,
+      Function<WriteId.Group, OutcomeGroup> groupLoader) {
     WriteId version4Id = id.findVersion4Id();
-    if (version4Id == null || findOutcome(id) != null) {
+    if (version4Id == null || findOutcome(id, groupLoader) != null) {
       return id;
     }
     // A serial key has no digest, and its source can equal the hash.
-    if (readGroup(version4Id.group()).hasOtherDigest(0) && findOutcome(version4Id) != null) {
+    if (readGroup(version4Id.group()).hasOtherDigest(0)
+        && findOutcome(version4Id, groupLoader) != null) {
       return version4Id;
     }
     WriteId unscopedId = id.findUnscopedId();
     return unscopedId != null
-            && findOutcome(unscopedId) != null
+            && findOutcome(unscopedId, groupLoader) != null
             && isRecordAccessible.getAsBoolean()
         ? unscopedId
         : id;

@@ -356,7 +356,7 @@ public final class PartitionState implements PartitionView {
   }
 
   boolean hasOutcome(WriteId id) {
-    return idempotency.findOutcome(idempotency.resolveId(id, () -> false)) != null;
+    return idempotency.hasOutcome(id);
   }
 
   /** Call it only after all entries of earlier releases are applied. */

@@ -6,6 +6,7 @@ import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryView;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
@@ -390,7 +391,8 @@ public final class StreamExchange {
             link.getComparedEpochs(),
             verifier.listTips(),
             deltas.listTipsBeyondGap(),
-            history.listMissingRanges()));
+            history.listMissingRanges(),
+            HistoryIndex.getConfirmedDay(environment.siteClock())));
   }
 
   private VersionVector getSealedEpochs() {

@@ -32,6 +32,7 @@ public sealed interface StreamMessage extends Message {
    * @param comparedEpochs per actor, the last epoch up to which the sender has found the same
    *     deltas in the destination's last status
    * @param missingHistory the ranges whose history the sender lacks
+   * @param siteDay the day of the clock of the sender's site, or 0 if that is unconfirmed
    */
   @Tag(0)
   record Status(
@@ -51,7 +52,8 @@ public sealed interface StreamMessage extends Message {
       VersionVector comparedEpochs,
       List<BranchTip> tips,
       List<BranchTip> tipsBeyondGap,
-      List<HistoryGap> missingHistory)
+      List<HistoryGap> missingHistory,
+      int siteDay)
       implements StreamMessage, PartitionMessage {
 
     /** Returns whether the sender awaits a catch-up for deltas before those that it receives. */
@@ -79,7 +81,8 @@ public sealed interface StreamMessage extends Message {
           comparedEpochs,
           tips,
           tipsBeyondGap,
-          missingHistory);
+          missingHistory,
+          siteDay);
     }
   }
 

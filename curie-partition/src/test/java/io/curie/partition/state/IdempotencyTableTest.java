@@ -69,6 +69,18 @@ final class IdempotencyTableTest {
   }
 
   @Test
+  void checkForAnOutcomeExtendsNoLifetime() {
+    WriteId id = createId(1, 1);
+    table.addOutcome(id, APPLIED, () -> null);
+    table.rotate();
+
+    assertThat(table.hasOutcome(id)).isTrue();
+
+    table.rotate();
+    assertThat(table.hasOutcome(id)).isFalse();
+  }
+
+  @Test
   void retryFindsTheOutcomeThatVersion4Stored() {
     WriteId id = WriteId.of(new IdempotencyKey.Named("key"), 1, RecordKey.of("cases", "case"), 7);
     var storedId = new WriteId(new WriteId.Group(id.group().high(), id.group().low(), 0), 1, 7);
