@@ -5,4 +5,4 @@
 - **Cause:** a deletion needs the clock of another site, and took it from `as_of`, which stands still until that retirement.
 - **Fix:** each partition's status also tells the day of its site's clock.
 - **Cost:** three bytes in each status.
-- **Test:** `HistoryScenarioTest.expiryWaitsForNoRetirementOfTheOtherSitesFormerIncarnation`.
+- **Test:** `HistoryExpiryTest.expiryWaitsForNoRetirementOfTheOtherSitesFormerIncarnation`.

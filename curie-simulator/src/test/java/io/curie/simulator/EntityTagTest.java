@@ -8,6 +8,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EntityTagTest {
   private final ScriptedCluster sites = new ScriptedCluster(1, 3, Tuning.DEFAULT);
@@ -26,6 +27,25 @@ final class EntityTagTest {
     sites.awaitQuiescence();
 
     assertThat(readStateTag(1)).isEqualTo(readStateTag(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a removal entry counts only beside an entry that its write has observed",
+      withExceptions = AssertionError.class)
+  void concurrentAdditionAndRemovalChangeTheEntityTag() {
+    sites.update(0, "k", Update.builder().set("status", "open"));
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    sites.delete(0, "k");
+    sites.update(0, "k", Update.builder().set("status", "reopened"));
+    byte[] tag = readStateTag(0);
+    sites.update(1, "k", Update.builder().add("holds", "legal"));
+    sites.update(1, "k", Update.builder().remove("holds", "legal"));
+    sites.heal();
+    sites.awaitQuiescence();
+
+    assertThat(readStateTag(0)).isNotEqualTo(tag);
   }
 
   private byte[] readStateTag(int site) {

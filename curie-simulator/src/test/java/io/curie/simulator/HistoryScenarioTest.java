@@ -93,24 +93,6 @@ final class HistoryScenarioTest extends HistoryScenario {
   }
 
   @Test
-  void expiryWaitsForNoRetirementOfTheOtherSitesFormerIncarnation() {
-    startSites(2);
-    sites.update(0, "k", Update.builder().set("name", "expiring"));
-    sites.awaitQuiescence();
-    sites.cluster.getNodes(1).forEach(SimulatedNode::wipe);
-    sites.cluster.getNodes(1).forEach(SimulatedNode::start);
-    sites.runSeconds(30);
-    assertThat(countRows(0)).isPositive();
-
-    for (int site = 0; site < 2; site++) {
-      sites.cluster.getNodes(site).forEach(node -> node.setClockOffset(Duration.ofDays(3)));
-    }
-    sites.runSeconds(10);
-
-    assertThat(countRows(0)).isZero();
-  }
-
-  @Test
   void expiryNeedsTheClockOfAnotherSiteAndLeavesEqualReplicas() {
     startSites(2);
     for (int index = 0; index < 140; index++) {

@@ -12,12 +12,11 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.PlannedChunk;
-import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
-import io.curie.partition.history.HistoryCoverage;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Update;
@@ -85,10 +84,17 @@ final class SalvagedRemovalsTest implements ReplicaListener {
     VersionVector source = VersionVector.EMPTY.with(ACTOR, 1).with(REMOTE_ACTOR, 1);
     var catchUp = new CatchUp(7, 1, 0, VersionVector.EMPTY, source);
     Epoch transferring = advanceTo(VersionVector.EMPTY.with(ACTOR, 2), catchUp);
-    var chunks =
-        new RestoreChunks(0, catchUp.id(), source, /* isFullSync= */ false, HistoryCoverage.NONE);
-    chunks.add(new Row(KEY, remote.diff(VersionVector.EMPTY)));
-    RowChunk chunk = chunks.finish();
+    var chunk =
+        new RowChunk(
+            0,
+            catchUp.id(),
+            /* pinId= */ catchUp.id(),
+            /* attempt= */ 0,
+            source,
+            null,
+            new CatchUpMessage.Position(1, KEY, false, true),
+            /* remainingRowCount= */ -1,
+            Row.encodeAll(List.of(new Row(KEY, remote.diff(VersionVector.EMPTY)))));
     var stage =
         new Command.StageRows(isDeferred ? planChunk(chunk) : PlannedChunk.withoutPlans(chunk));
     var removals = new SalvagedRemovals();
