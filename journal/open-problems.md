@@ -67,7 +67,7 @@ None of these has been reproduced with a control, and none has a test.
 Each counts as a bug until its cause is known.
 
 - Seed 519 with `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE'` failed twice on an unmerged build, and passes at 60d11fde, where it takes another course. After a divergence and its rejoin, a history listed a write that changed `status` from `closed` to `new`, apparently for a token that is limited to `open`. `HistoryAccess` may take a value of the other branch for one that the write had observed. It has no test.
-- One of six [heals of the main job](time-table.md#what-the-fixes-cost) with 0.3.1 had 5,750 failed requests, at 41,000 operations/s on saturated cores.
+- The [failed requests of a heal](time-table.md#failed-requests) around its admission are not profiled, and may have another cause than those of the simulator at 95% load.
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
 - One failover took 6.7 s on cold, overloaded cores.
 - On saturated cores, once each: two sites served almost nothing for 200 s after one's restart (no log of it remains), `curie check` reported 4 violations of availability, and a diverged node gave no status for 60 s.

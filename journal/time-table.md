@@ -59,3 +59,16 @@ Commits a94f4532 and 2144c69f ran the same command alternately, three times each
 | Failed requests during the heal | 0; 0; 0 | **5,750**; 0; 0 |
 
 No answer was wrong. The codes of those failures were not kept. The heal's rate is half of each run's own saturation, so the second commit healed under more load.
+
+## Failed requests
+
+The same cluster then healed under a fixed rate (`--rate`, with `--warmup 40 --duration 10 --split 20`), while the load generator printed each failure. No answer was wrong, no pause exceeded 91 ms, and no coordinator changed.
+
+| Commit | Operations/s | Failed requests in three heals | When |
+| --- | --- | --- | --- |
+| 7742c475 | 43,000 | 0; 0; 0 | |
+| 7742c475 | 49,000 | 808; 0; 0 | 4 to 9 s into the transfer |
+| d7672a7e, in which background work yields to clients | 49,000 | 14,883; 0; 0 | At the admission, and 4 s after it |
+
+Every failure was `overloaded`: the node had too many requests in flight, or too many large reads. The load is an open loop, so a node that falls behind for two seconds reaches that bound.
+Yielding did not remove the failures. Three runs cannot show whether it changed their frequency.

@@ -26,6 +26,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
 final class OverloadTest {
@@ -74,8 +75,20 @@ final class OverloadTest {
 
   @Test
   void healNearSaturationEndsAndFailsNoRequest() {
+    verifyWholeHeal(0.9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the heal needs more CPU time than the clients leave",
+      withExceptions = AssertionError.class)
+  void healAt95PercentLoadFailsNoRequest() {
+    verifyWholeHeal(0.95);
+  }
+
+  private void verifyWholeHeal(double loadFraction) {
     seed = 2;
-    startHealOfUncachedRecords(0.9);
+    startHealOfUncachedRecords(loadFraction);
 
     for (int second = 0; second < 60 && listKeys(createQuery("closed")).isEmpty(); second++) {
       sites.runSeconds(1);
