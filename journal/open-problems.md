@@ -87,6 +87,8 @@ Each counts as a bug until its cause is known.
 
 ## Large requests and overload
 
+- While a key has a deferred large write, each later small write of it is deferred too, so the queue of a continuously written key may never empty. `curie verify` exits with 0, and reports a replica as behind, if it has diverged by one dot.
+- Since the leader evaluates large writes first, a tester measured 28% to 36% fewer of them a second than with 0.3.0, in one run each on a busy machine.
 - A CPU quota [counts as congestion](bugs/call-windows-refuse-bulks.md). Before that fix, 48 clients of pages and scans on such nodes had 26 of 384 refused, and none in 0.3.0.
 - A read that times out in a call window is not moved to another replica, and a cancelled call that waits there is still sent. No overload by many small bulks has been tried.
 - A query with `fields` needs a reservation whenever the render budget is spent, so it may get `overloaded` sooner. 400 clients with pages of 1,000 got none.
