@@ -85,7 +85,7 @@ final class Connection {
     this.node = node;
     var hello = new ByteWriter();
     token = options.tokenSupplier().get();
-    new Hello(token, shardIndex, /* readsTableOptions= */ true).encode(hello);
+    new Hello(token, shardIndex).encode(hello);
     output = ByteBuffer.wrap(hello.toByteArray());
     loop.resolve(node.getAddress(), this::connect);
   }

@@ -7,10 +7,8 @@ package io.curie.protocol;
  *
  * @param token the bearer token of all requests on this connection
  * @param shardIndex the shard that should serve the connection, modulo the node's shard count
- * @param readsTableOptions whether the client reads the field types and history of {@link
- *     Response.TableInfo}; releases before 0.3.1 neither send nor read this member
  */
-public record Hello(String token, int shardIndex, boolean readsTableOptions) {
+public record Hello(String token, int shardIndex) {
   public static final int PROTOCOL_VERSION = 1;
 
   /** Limits the length of the frame that an unauthenticated client can make a server buffer. */
@@ -19,18 +17,10 @@ public record Hello(String token, int shardIndex, boolean readsTableOptions) {
   /** A JWT of this length fits in a hello. */
   public static final int MAX_TOKEN_LENGTH = 16_000;
 
-  /** Creates the hello of a release before 0.3.1. */
-  public Hello(String token, int shardIndex) {
-    this(token, shardIndex, false);
-  }
-
   /** Writes the magic number and the hello frame. */
   public void encode(ByteWriter writer) {
     int frameOffset = Frames.beginFrame(writer.writeInt(Frames.MAGIC));
     writer.writeVarInt(PROTOCOL_VERSION).writeString(token).writeVarInt(shardIndex);
-    if (readsTableOptions) {
-      writer.writeBoolean(true);
-    }
     Frames.endFrame(frameOffset, writer);
   }
 
@@ -46,8 +36,7 @@ public record Hello(String token, int shardIndex, boolean readsTableOptions) {
         throw CurieException.invalidRequest(
             "protocol version is " + version + "; this server supports " + PROTOCOL_VERSION);
       }
-      return new Hello(
-          frame.readString(), frame.readVarInt(), frame.hasRemaining() && frame.readBoolean());
+      return new Hello(frame.readString(), frame.readVarInt());
     } catch (MalformedDataException e) {
       throw CurieException.invalidRequest("hello is malformed: " + e.getMessage());
     }

@@ -7,7 +7,6 @@ import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.ClientErrors;
 import io.curie.server.api.Gateway;
 import io.curie.server.binary.HelloReader;
-import io.curie.server.binary.TableLayouts;
 import io.curie.server.http.HttpConnection;
 import io.curie.server.http.InputQuota;
 import io.curie.server.http.PublicPages;
@@ -44,7 +43,6 @@ final class ClientListener {
       new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   private final List<Gateway> gateways;
-  private final TableLayouts tableLayouts = new TableLayouts();
   private final PublicPages pages;
   private final SiteHeader siteHeader;
   private final @Nullable TlsContexts tls;
@@ -113,9 +111,7 @@ final class ClientListener {
       var input = (ByteBuf) message;
       context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       if (input.getByte(input.readerIndex()) == FIRST_MAGIC_BYTE) {
-        context
-            .pipeline()
-            .addLast(new HelloReader(gateways, tableLayouts, this::onHelloAuthenticated));
+        context.pipeline().addLast(new HelloReader(gateways, this::onHelloAuthenticated));
       } else {
         helloTimer.cancel(false);
         HttpConnection.install(

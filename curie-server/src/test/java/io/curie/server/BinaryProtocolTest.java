@@ -11,6 +11,8 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.RevertJob;
+import io.curie.protocol.SiteAvailability;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -19,11 +21,13 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BinaryProtocolTest {
   private static final Request GET = new Request.Get("cases", "k", null);
@@ -71,46 +75,38 @@ final class BinaryProtocolTest {
   }
 
   @Test
-  void listOfTablesHasATagThatRelease020Reads() throws Exception {
-    try (var client = new ReleasedClient(node, /* isRelease020= */ true)) {
-      assertThat(client.listTables())
-          .containsExactly(new Response.TableInfo("audits", /* requireContext= */ true));
-    }
-  }
+  void clientThatReconnectsAfterEachListGetsOnlyFullResponses() throws Exception {
+    var topology = new Topology("east", 1, List.of(), new int[] {-1}, SiteAvailability.READY);
+    var tables = new Response.Tables(List.of(new Response.TableInfo("audits", true, Map.of(), 30)));
+    node.script = request -> request instanceof Request.GetTopology ? topology : tables;
+    for (long requestId = 1; requestId < 20; requestId += 2) {
+      try (Socket client = node.connect()) {
+        var requests = new ByteWriter();
+        new Hello(FakeNode.TOKEN, 0).encode(requests);
+        Frames.writeRequest(requestId, new Request.GetTopology(), requests);
+        client.getOutputStream().write(requests.toByteArray());
+        assertThat(readReply(client).response()).isEqualTo(DONE);
+        assertThat(readReply(client).requestId()).isEqualTo(requestId);
 
-  @Test
-  void release030GetsTheHistoryAlsoBesideRelease020() throws Exception {
-    try (var earlier = new ReleasedClient(node, /* isRelease020= */ true);
-        var later = new ReleasedClient(node, /* isRelease020= */ false)) {
-      for (int round = 0; round < 3; round++) {
-        assertThat(later.listTables()).containsExactly(ReleasedClient.TABLE);
-        assertThat(earlier.listTables()).hasSize(1);
+        requests.truncate(0);
+        Frames.writeRequest(requestId + 1, new Request.ListTables(), requests);
+        client.getOutputStream().write(requests.toByteArray());
+        assertThat(readReply(client)).isEqualTo(new Reply(requestId + 1, tables));
       }
     }
   }
 
   @Test
-  void repeatedProgramGetsTheFullLayoutAtOnce() throws Exception {
-    for (int round = 0; round < 10; round++) {
-      try (var client = new ReleasedClient(node, /* isRelease020= */ false)) {
-        assertThat(client.listTables()).containsExactly(ReleasedClient.TABLE);
-        assertThat(client.getConnectionCount()).isOne();
-      }
-    }
-  }
+  @ExpectedToFail("clients of 0.2.0 and 0.3.0 send the same bytes, and the latter need the tag 123")
+  void listOfTablesHasATagThatRelease020Reads() throws IOException {
+    node.script =
+        _ -> new Response.Tables(List.of(new Response.TableInfo("audits", true, Map.of(), 30)));
+    authenticate();
+    Frames.writeRequest(1, new Request.ListTables(), output);
+    flush();
 
-  @Test
-  void helloWithTableOptionsGetsTheFullLayoutBesideRelease020() throws Exception {
-    try (var earlier = new ReleasedClient(node, /* isRelease020= */ true)) {
-      earlier.listTables();
-      new Hello(FakeNode.TOKEN, 0, /* readsTableOptions= */ true).encode(output);
-      Frames.writeRequest(1, new Request.ListTables(), output);
-      flush();
-
-      assertThat(readReply().response()).isEqualTo(DONE);
-      assertThat(readReply())
-          .isEqualTo(new Reply(1, new Response.Tables(List.of(ReleasedClient.TABLE))));
-    }
+    var input = new DataInputStream(socket.getInputStream());
+    assertThat(input.readNBytes(input.readInt())[Long.BYTES]).isEqualTo((byte) 13);
   }
 
   @Test

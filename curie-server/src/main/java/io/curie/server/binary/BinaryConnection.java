@@ -51,7 +51,6 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private final MemoryPool.Account requestMemory;
   private final ConnectionLimits.Output output;
   private final Session session;
-  private final TableLayouts.@Nullable Selector tableLayout;
   private final ConnectionLimits.Deadline readDeadline;
   private final ConnectionLimits.Deadline writeDeadline;
   private final ArrivalTracker arrivals;
@@ -68,12 +67,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private boolean isDecoding;
   private boolean isInputShutdown;
 
-  BinaryConnection(
-      Channel channel,
-      Gateway gateway,
-      Session session,
-      TableLayouts.@Nullable Selector tableLayout) {
-    this.tableLayout = tableLayout;
+  BinaryConnection(Channel channel, Gateway gateway, Session session) {
     this.channel = channel;
     this.gateway = gateway;
     this.session = session;
@@ -223,9 +217,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(long requestId, Response response, boolean isDiscardable) {
     int frameOffset = responses.size();
-    Response written =
-        tableLayout == null ? response : tableLayout.selectLayout(requestId, response, responses);
-    Frames.writeResponse(requestId, written, responses);
+    Frames.writeResponse(requestId, response, responses);
     if (isDiscardable && !output.hasCapacity(responses.size() - frameOffset)) {
       responses.truncate(frameOffset);
       respond(requestId, Gateway.OVERLOADED);
@@ -292,9 +284,6 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (tableLayout != null) {
-      tableLayout.recordClose();
-    }
     if (content != null) {
       requestMemory.release(getReservedBytes(content.length));
       content = null;

@@ -17,9 +17,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.net.InetSocketAddress;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the hello, moves the connection to the loop of the shard that it names, and authenticates
@@ -29,13 +27,11 @@ public final class HelloReader extends ByteToMessageDecoder {
   private static final int HEADER_BYTES = Integer.BYTES + Frames.LENGTH_BYTES;
 
   private final List<Gateway> gateways;
-  private final TableLayouts tableLayouts;
   private final Runnable onAuthenticated;
   private boolean hasHello;
   private boolean isInputShutdown;
 
-  public HelloReader(List<Gateway> gateways, TableLayouts tableLayouts, Runnable onAuthenticated) {
-    this.tableLayouts = tableLayouts;
+  public HelloReader(List<Gateway> gateways, Runnable onAuthenticated) {
     this.gateways = gateways;
     this.onAuthenticated = onAuthenticated;
   }
@@ -83,26 +79,12 @@ public final class HelloReader extends ByteToMessageDecoder {
           } else if (sendReply(channel, new Response.Done()).channel().isOpen()) {
             onAuthenticated.run();
             channel.config().setAutoRead(!isInputShutdown);
-            channel
-                .pipeline()
-                .replace(
-                    this,
-                    null,
-                    new BinaryConnection(
-                        channel, gateway, session, createSelector(channel, hello, gateway)));
+            channel.pipeline().replace(this, null, new BinaryConnection(channel, gateway, session));
             if (isInputShutdown) {
               channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
             }
           }
         });
-  }
-
-  private TableLayouts.@Nullable Selector createSelector(
-      Channel channel, Hello hello, Gateway gateway) {
-    return !hello.readsTableOptions() && channel.remoteAddress() instanceof InetSocketAddress remote
-        ? tableLayouts
-        .new Selector(remote.getAddress(), hello.token(), gateway.getLoop()::getMonotonicNanos)
-        : null;
   }
 
   private static ChannelFuture sendReply(Channel channel, Response response) {
