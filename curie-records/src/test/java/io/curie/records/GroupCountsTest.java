@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Collections2;
 import io.curie.crdt.NumberSummary;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.Value;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GroupCountsTest {
   private static final byte[] GROUP = {1};
@@ -29,6 +31,17 @@ final class GroupCountsTest {
             .isInstanceOf(CurieException.class)
             .hasMessageContaining("more than 1000 digits");
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a sum is sent as a number, which has at most 1,000 characters")
+  void sumOf1000DigitsMayHaveASignOrAFraction() {
+    for (List<String> numbers : List.of(List.of("-1e999", "-1"), List.of("1e998", "0.1"))) {
+      Value sum = addNumbers(numbers).getNumbers(GROUP).toAggregate().sum();
+
+      assertThat(((Value.NumberValue) sum).toBigDecimal())
+          .isEqualByComparingTo(new BigDecimal(numbers.get(0)).add(new BigDecimal(numbers.get(1))));
     }
   }
 
