@@ -184,7 +184,9 @@ final class CellDigests {
         digests.add(digestProbe(hash, index, probes.get(index)));
       }
     }
-    return CharMatcher.is(PROBE_SEPARATOR).trimTrailingFrom(text);
+    String trimmed = CharMatcher.is(PROBE_SEPARATOR).trimTrailingFrom(text);
+    // An import strips the padding of a cell, and a probe can end with a no-break space.
+    return CsvText.stripPadding(trimmed).equals(trimmed) ? trimmed : trimmed + PROBE_SEPARATOR;
   }
 
   /** Returns the text that an encoding changes if it changes the row's values or names. */

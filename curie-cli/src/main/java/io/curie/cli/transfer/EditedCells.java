@@ -161,7 +161,8 @@ final class EditedCells {
             : SpreadsheetConversions.listTraits(exported)::contains;
     // Parsing sorts a set and strips padding, which an encoding does not.
     String cell = requireNonNull(row.cells()).getOrDefault(path, text);
-    boolean isCleared = text.isEmpty() && row.isUnicode();
+    boolean isCleared =
+        text.isEmpty() && row.isUnicode() && export.getValueProbe() != EncodingLosses.Probe.DAMAGED;
     return !text.equals(exported)
         && (SpreadsheetConversions.mayBeConverted(text, hasTrait, exported)
             || (!isCleared

@@ -33,6 +33,10 @@ final class EncodingLosses {
   private static final CharMatcher PRINTABLE = CharMatcher.inRange(' ', '~');
   private static final CharMatcher REPLACEMENTS = CharMatcher.anyOf("?\uFFFD");
 
+  /** What decoders return for a byte that their encoding does not define. */
+  private static final CharMatcher UNDEFINED_BYTES =
+      CharMatcher.is('\uFFFD').or(CharMatcher.inRange('\u0080', '\u009F'));
+
   /** The replacements of all converters, and what padding and a formula's escape add. */
   private static final CharMatcher IGNORED =
       CharMatcher.inRange('\0', ' ').or(CharMatcher.anyOf("?\uFFFD_'")).precomputed();
@@ -59,6 +63,8 @@ final class EncodingLosses {
             && countNonAscii(cell) < countNonAscii(exported);
     return !ASCII.matchesAllOf(exported)
         && (hasNewReplacement
+            || UNDEFINED_BYTES.countIn(cell) > UNDEFINED_BYTES.countIn(exported)
+            || (probe == Probe.DAMAGED && !collectLostCodePoints(cell, exported).isEmpty())
             || (probe != Probe.INTACT && listRemainders(exported).contains(getRemainder(cell)))
             || isGarbled(cell, exported));
   }
@@ -75,9 +81,14 @@ final class EncodingLosses {
    * {@code cell} has lost. An encoding would have lost it there too.
    */
   static boolean isLossRefuted(String cell, String exported, String uneditedText) {
+    Set<Integer> lost = collectLostCodePoints(cell, exported);
+    return !lost.isEmpty() && collectCodePoints(uneditedText).containsAll(lost);
+  }
+
+  private static Set<Integer> collectLostCodePoints(String cell, String exported) {
     Set<Integer> lost = collectCodePoints(ASCII.removeFrom(exported));
     lost.removeAll(collectCodePoints(cell));
-    return !lost.isEmpty() && collectCodePoints(uneditedText).containsAll(lost);
+    return lost;
   }
 
   private static Set<Integer> collectCodePoints(String text) {

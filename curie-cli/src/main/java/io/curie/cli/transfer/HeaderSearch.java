@@ -40,7 +40,7 @@ final class HeaderSearch {
       Pattern.compile(RepeatedHeaders.USUAL_MISSING_MARKER + "|\\P{L}*|unk(nown)?|missing|pending");
 
   /** Excel reads this first line as the declaration of a separator. */
-  private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)\"?sep=([,;\t|])\"?");
+  private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)\"?sep=([,;\t|])\"? *");
 
   /** The row that starts in a line, as it splits in {@code format}. */
   record Line(int number, CSVFormat format, List<String> cells) {
@@ -281,15 +281,14 @@ final class HeaderSearch {
     }
   }
 
-  /** Refuses a narrow file whose {@code header} may be a record, or a title above the real one. */
+  /** Refuses a file whose {@code header} may be a record, or a title above the real one. */
   private static void checkHeaderForm(List<Line> lines, Line header, boolean isSeparatorGuessed) {
     List<Line> records = listRecords(lines, header);
     if (records.isEmpty()) {
       return;
     }
     boolean mayBeRecord = mayBeRecord(lines, header, records, isSeparatorGuessed);
-    boolean mayBeTitle =
-        mayBeLabeledValue(header, records) || mayPrecedeNarrowHeader(header, records);
+    boolean mayBeTitle = mayBeLabeledValue(header, records) || mayPrecedeHeader(header, records);
     if (mayBeRecord || mayBeTitle) {
       throw new IllegalArgumentException(
           "the header may be in line %d or %s; name its line with --header-row, and the separator with --separator"
@@ -334,33 +333,52 @@ final class HeaderSearch {
     return (endsWithDate || 2 * numberCount >= forms.size())
         && records.stream()
             .limit(2)
+            .filter(
+                record ->
+                    !record.cells().stream().skip(1).allMatch(HeaderSearch::isMissingValue)
+                        || forms.size() == 1)
             .anyMatch(record -> describeForm(record).equals("a".repeat(forms.size())))
         && records.stream().skip(1).anyMatch(record -> describeForm(record).contains("0"));
   }
 
   /**
-   * A title can fill one or two columns. The real header then follows a blank line, or has a word
-   * above a column of numbers.
+   * A title can fill all columns. The real header then has a word above a column of numbers, or, in
+   * one or two columns, follows a blank line.
    */
-  private static boolean mayPrecedeNarrowHeader(Line header, List<Line> records) {
+  private static boolean mayPrecedeHeader(Line header, List<Line> records) {
     Line first = records.getFirst();
     int columnCount = header.cells().size();
-    if (columnCount > 2
-        || records.size() < 2
-        || !describeForm(first).equals("a".repeat(columnCount))) {
+    if (records.size() < 2 || !describeForm(first).equals("a".repeat(columnCount))) {
       return false;
     }
     boolean followsBlankLine =
         first.number() > header.number() + 1 && records.get(1).number() == first.number() + 1;
-    List<String> laterForms = records.stream().skip(1).map(HeaderSearch::describeForm).toList();
-    return followsBlankLine
+    List<Line> laterRecords = records.subList(1, records.size());
+    return (followsBlankLine && columnCount <= 2)
         || IntStream.range(0, columnCount)
             .anyMatch(
                 index ->
-                    !MISSING_VALUE.matcher(first.cells().get(index)).matches()
-                        && laterForms.stream().filter(form -> form.startsWith("0", index)).count()
-                            > 1
-                        && laterForms.stream().noneMatch(form -> form.startsWith("a", index)));
+                    !isMissingValue(first.cells().get(index))
+                        && hasOnlyNumbers(laterRecords, index));
+  }
+
+  /** Returns whether the column has several cells with a digit, and else only missing values. */
+  private static boolean hasOnlyNumbers(List<Line> records, int columnIndex) {
+    List<String> values =
+        records.stream()
+            .filter(record -> columnIndex < record.cells().size())
+            .map(record -> record.cells().get(columnIndex))
+            .filter(cell -> !isMissingValue(cell))
+            .toList();
+    return values.size() > 1 && values.stream().allMatch(HeaderSearch::hasDigit);
+  }
+
+  private static boolean isMissingValue(String cell) {
+    return !hasDigit(cell) && MISSING_VALUE.matcher(cell).matches();
+  }
+
+  private static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
   }
 
   private static List<String> listCellForms(Line line) {
@@ -447,7 +465,7 @@ final class HeaderSearch {
   /** Returns one character for each cell, which shows whether it is blank or has a digit. */
   private static String describeForm(Line line) {
     return line.cells().stream()
-        .map(cell -> cell.isBlank() ? " " : cell.chars().anyMatch(Character::isDigit) ? "0" : "a")
+        .map(cell -> cell.isBlank() ? " " : hasDigit(cell) ? "0" : "a")
         .collect(Collectors.joining());
   }
 

@@ -88,7 +88,7 @@ final class SummaryRows {
       this.isSubtotal = isSubtotal;
     }
 
-    /** Returns whether {@code cell} is the rounded mean or deviation, or the count. */
+    /** Returns whether {@code cell} is the rounded mean, deviation or variance, or the count. */
     boolean hasStatistic(String cell) {
       double number = parseNumber(cell, decimalMark);
       int markIndex = cell.lastIndexOf(decimalMark);
@@ -98,6 +98,8 @@ final class SummaryRows {
       return DoubleStream.of(
               (double) numberCount,
               value / numberCount,
+              squaredError / numberCount,
+              squaredError / (numberCount - 1),
               Math.sqrt(squaredError / numberCount),
               Math.sqrt(squaredError / (numberCount - 1)))
           .anyMatch(statistic -> Math.abs(number - statistic) <= tolerance);

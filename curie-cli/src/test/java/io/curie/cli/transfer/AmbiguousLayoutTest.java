@@ -61,6 +61,10 @@ final class AmbiguousLayoutTest {
           --generate-keys p-     => Weekly report/q1,q2/1,3/2,2                          => 2
           --generate-keys p-     => Cases/county,2025,2026/Kent,3,4/Fife,5,6             => 2
           --generate-keys p-     => name,town//Anna,York//Bo,Hull/                       => 2
+          --generate-keys p-     => region,2024,2025/Nord,NA,NA/Ost,3,4/West,5,6         => 3
+          --generate-keys p-     => region,0-4,5-14/Nord,-,-/Ost,3,4/West,5,6            => 3
+          --generate-keys p-     => name,age,town/Ann,NA,York/Bo,3,Hull/Cy,5,Bath        => 3
+          --generate-keys p-     => sep=, /town/Leeds/York                               => 2
           --key id               => COVID-19,Line list,,/id,n,a,s/CASE-1,A,3,f           => 1
           --key id               => Table 1,Beds,,/id,n,a,s/Ward 1,A,3,f                 => 1
           --key id               => 2026,Line list,,/id,n,a,s/1,A,3,f                    => 1
@@ -110,6 +114,9 @@ final class AmbiguousLayoutTest {
           Period,2026-03-01,2026-03-07~a,b,c~x,1,2~y,3,4~z,5,6      => 2
           2026-03-01,Line list~name,age~Anna,31~Bo,2~Li,88          => 2
           Region,North~name,age~Anna,31~Bo,2~Li,88                  => 2
+          Region,North~name,age~Anna,31~Bo,NA~Li,88                 => 2
+          Weekly report~temperature~38.5~unknown~39.1               => 2
+          Region,North,Final~name,age,town~A,31,X~B,2,Y~C,-,Z       => 2
           Report date,2026-03-01~name,age~Anna,31~Bo,2~Li,88        => 2
           """)
   void narrowFileWithTwoPossibleHeadersNeedsTheOptions(String lines, String headerRow)
@@ -173,6 +180,7 @@ final class AmbiguousLayoutTest {
           Meðaltal,,28,                      => 1
           MW,,27.67,                         => 1
           Frávik,,10.7,                      => 1
+          Dreifni,,114,                      => 1
           Hæsta,,40,                         => 1
           control,,35,                       => 0
           Max,Max,35,open                    => 0

@@ -11,6 +11,7 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.Value;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -170,6 +171,57 @@ final class EditedCellsTest {
         .hasMessageContaining("--skip field");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "发热,å\u008F‘çƒ\u00AD",
+    "Łódź,Å\uFFFDÃ³dÅº",
+    "Straße,Strasse",
+    "Łódź Kaliska,d Widzew",
+    "Иван Петров,' '",
+    "发热,''"
+  })
+  void anyLossBesideADamagedProbeIsRejected(String exported, String cell) {
+    UnaryOperator<String> saveBase = base -> LEGACY_SAVE.apply(base) + "é";
+    assertThatThrownBy(() -> interpretCellWithNote(exported, cell, "a", "a", saveBase))
+        .hasMessageContaining("--skip field");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Ґанок,ISO-8859-5", "Ґанок,IBM866", "Ђорђе,KOI8-R", "5 € Łódź,IBM852"})
+  void lossInARarerEncodingIsRejected(String exported, Charset charset) {
+    UnaryOperator<String> saveText =
+        CharMatcher.forPredicate(charset.newEncoder()::canEncode)::retainFrom;
+    assertThatThrownBy(
+            () -> interpretCellWithNote(exported, saveText.apply(exported), "a", "a", saveText))
+        .hasMessageContaining("--skip field");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"发热,å\u008F‘çƒ\u00AD", "Łódź,Å\uFFFDÃ³dÅº"})
+  void undefinedBytesShowDamageWithoutAProbe(String exported, String cell) {
+    assertThat(EncodingLosses.mayBeDamaged(cell, exported, EncodingLosses.Probe.ABSENT)).isTrue();
+  }
+
+  @Test
+  void lossOfSupplementaryCharactersIsRejected() {
+    UnaryOperator<String> saveBase = CharMatcher.inRange('\uD800', '\uDFFF')::removeFrom;
+    assertThatThrownBy(() -> interpretCellWithNote("fever 😷", "fever", "a", "a", saveBase))
+        .hasMessageContaining("--skip field");
+    assertThat(interpretCellWithNote("fever 😷", "fever", "a", "a")).isEqualTo(Value.of("fever"));
+  }
+
+  @Test
+  void editThatKeepsAllCharactersIsKeptBesideADamagedProbe() {
+    assertThat(interpretCellWithNote("José", "José Luis", "a", "a", LEGACY_SAVE))
+        .isEqualTo(Value.of("José Luis"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\u00A0b", "a\u3000b", "a\u202Fb", "a\u200Eb"})
+  void probeOfWhiteSpaceIsNoPadding(String exported) {
+    assertThat(interpretCellWithNote(exported, "ab", "a", "a")).isEqualTo(Value.of("ab"));
+  }
+
   @Test
   void removalOfTheOnlyAccentOfARowIsKept() {
     assertThatCode(() -> interpretCellWithNote("José", "Jose", "a", "a"))
@@ -192,7 +244,7 @@ final class EditedCellsTest {
   void encodingChangesTheBaseExactlyIfItChangesTheText(String text) {
     String base = createBase("k", createContent("\"" + text + "\"")).format();
 
-    assertThat(LegacyEncodings.CHARSETS)
+    assertThat(LegacyEncodings.PROBED_CHARSETS)
         .allSatisfy(
             charset ->
                 assertThat(charset.newEncoder().canEncode(base))
