@@ -59,6 +59,8 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Access, clients and import
 
+- A bulk of 10,000 writes by a user with 100 groups of distinct hidden fields took 9.9 s once, and delayed another user's get by 4.1 s. `selectMembers` and `restrictId` walk all groups for each operation, and `listUncovered` is quadratic.
+- By the code, a moved cursor of 0.3.0 keeps `Long.MAX_VALUE` for every other site, so any later retirement expires it.
 - A user with 200 groups that do not merge delayed other users' gets to 26 ms on saturated cores, because each request builds their union again.
 - A user with two groups can get `index_building` during an index's replacement, because the former definition is tested against both groups whatever the `where`. A rejoin ends its own token and suspends the new one if the salvaged site had revoked the first instead of rotating it. Hidden fields are checked against an index's latest definition, while a former one can answer.
 
