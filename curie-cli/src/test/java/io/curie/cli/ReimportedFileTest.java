@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of edited exports and of corrected rejected rows. */
 final class ReimportedFileTest extends TransferFixture {
@@ -312,6 +313,43 @@ final class ReimportedFileTest extends TransferFixture {
     execute("import marked " + file + " --replace");
 
     assertThat(table.get("k").orElseThrow().isDeletedConcurrently()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the record keeps no trace of the first import",
+      withExceptions = AssertionError.class)
+  void repeatedImportDoesNotAddBackARemovedEdit() throws IOException {
+    Table table = createTable("withdrawn");
+    Path file = exportCase("withdrawn", "jsonl");
+    replaceInFile(file, "\"fever\"", "\"fever\",\"rash\"");
+    execute("import withdrawn " + file).assertSuccess();
+    table.get("k").orElseThrow().edit().remove("symptoms", "rash").save();
+
+    execute("import withdrawn " + file);
+
+    assertThat(execute("get withdrawn k").parseJson().at("/fields/symptoms"))
+        .hasToString("[\"cough\",\"fever\"]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each rounded cell counts as an edit",
+      withExceptions = AssertionError.class)
+  void columnThatAFormatHasRoundedChangesNoRecord() throws IOException {
+    Table table = createTable("rounded");
+    for (double temperature : List.of(36.62, 37.81, 38.54, 39.23)) {
+      table.update(
+          "k" + (int) temperature, Update.builder().set("temperature", temperature).build());
+    }
+    Map<String, RecordContent> expected = readTable("rounded");
+    Path file = directory.resolve("rounded.csv");
+    execute("export rounded " + file).assertSuccess();
+    replaceInFile(file, "(,\"?3[6-9]\\.[0-9])[0-9]", "$1");
+
+    execute("import rounded " + file);
+
+    assertThat(readTable("rounded")).isEqualTo(expected);
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies records through {@link RecordContent}. */
 final class RecordCopyTest {
@@ -359,6 +360,22 @@ final class RecordCopyTest {
     Replica.converge(sites);
 
     assertThat(readCount(sites[0])).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the delete keeps no id by which the other site's copy is recognized",
+      withExceptions = AssertionError.class)
+  void idempotentIncrementStaysRemovedByADelete() {
+    Replica[] sites = {new Replica(0), new Replica(1)};
+    for (Replica site : sites) {
+      incrementOnce(site, 1);
+    }
+    sites[0].write(Mutation.DELETE, null);
+
+    Replica.converge(sites);
+
+    assertThat(readCount(sites[0])).isZero();
   }
 
   @Test

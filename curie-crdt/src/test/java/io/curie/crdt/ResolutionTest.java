@@ -19,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Discards that are concurrent with each other and with other writes. */
 final class ResolutionTest {
@@ -201,6 +202,20 @@ final class ResolutionTest {
       assertThat(listConflictValues(site, "f")).containsExactly(Value.of(2), Value.of("unknown"));
       assertThat(site.record.getSuppressedEntries().entries()).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a replacement of its field removes a discarded value",
+      withExceptions = AssertionError.class)
+  void discardedValueIsPrunedOnceAllSitesHaveTheResolution() {
+    siteA.update(builder().set("f", "negative"));
+    siteB.update(builder().set("f", "positive"));
+    converge();
+    keepValue(siteA, 1);
+    converge();
+
+    assertThat(siteA.record.pruneFloors((_, _) -> true).getSuppressedEntries().entries()).isEmpty();
   }
 
   @Test

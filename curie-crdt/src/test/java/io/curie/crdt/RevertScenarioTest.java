@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reverts that meet old contexts, conflicts, marks, imports, expiry and limits. */
 final class RevertScenarioTest {
@@ -566,6 +567,60 @@ final class RevertScenarioTest {
     west.revert(JOB);
 
     assertFields(west, Map.of("name", "Ann"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither site knows that the other cancels the rest of the counter",
+      withExceptions = AssertionError.class)
+  void concurrentRevertsOfTwoJobsRemoveTheirCounter() {
+    save(east, null, builder().set("name", "Ann"), null);
+    save(east, JOB, builder().increment("count", 1), null);
+    save(east, "other", builder().increment("count", 2), null);
+    east.converge(west);
+
+    east.revert(JOB);
+    west.revert("other");
+    east.converge(west);
+
+    assertFields(east, Map.of("name", "Ann"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "format version 4 stores the form like an increment",
+      withExceptions = AssertionError.class)
+  void keepsACounterThatAFormOfFormatVersion4HasCreatedAfterAnUnset() {
+    east.isVersion4 = true;
+    save(east, null, builder().set("name", "Ann").increment("count", 5), null);
+    save(east, JOB, builder().unset("count"), east.replica.getContext());
+    save(east, null, builder().increment("count", 7), null);
+    east.isVersion4 = false;
+
+    List<FieldPath> keptFields = east.revert(JOB).keptFields();
+
+    assertFields(east, Map.of("name", "Ann", "count", 7));
+    assertThat(keptFields).containsExactly(FieldPath.of("count"));
+    assertThat(east.planRevert(JOB).mutation()).isNull();
+  }
+
+  @Test
+  void undoesAnUnsetThatNoIncrementOfFormatVersion4HasDirectlyFollowed() {
+    east.isVersion4 = true;
+    west.isVersion4 = true;
+    List<String> fields = List.of("concurrent", "recreated", "upgraded");
+    fields.forEach(field -> save(east, null, builder().increment(field, 5), null));
+    east.converge(west);
+    fields.forEach(field -> save(east, JOB, builder().unset(field), east.replica.getContext()));
+    save(west, null, builder().increment("concurrent", 7), null);
+    save(east, JOB, builder().increment("recreated", 100), null);
+    save(east, null, builder().increment("recreated", 7), null);
+    east.converge(west);
+    east.isVersion4 = false;
+    save(east, null, builder().increment("upgraded", 7), null);
+
+    assertThat(east.revert(JOB).keptFields()).isEmpty();
+    assertFields(east, Map.of("concurrent", 12, "recreated", 12, "upgraded", 12));
   }
 
   private void createMarkedRecord() {

@@ -10,9 +10,11 @@ import io.curie.storage.wal.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard may give up because a peer holds it. Node 0 leads a group of nodes 0 to 2. */
 final class PeerCoverageTest {
@@ -111,6 +113,35 @@ final class PeerCoverageTest {
     cluster.runUntil(5_000, () -> cluster.findLeader(GROUP) == third);
     writeCommands(1);
     second.start();
+  }
+
+  @Test
+  void suspendedReplicaCompletesAMajority() {
+    writeWithSuspendedReplica(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a suspended replica stores only its share of the retained log",
+      withExceptions = AssertionError.class)
+  void suspendedReplicaCompletesAMajorityBeyondItsShareOfTheLog() {
+    writeWithSuspendedReplica((int) second.retainedLogBytes / TestCluster.COMMAND_BYTES + 10);
+  }
+
+  private void writeWithSuspendedReplica(int commandCount) {
+    third.crash(/* mayGarble= */ false);
+    second.crash(/* mayGarble= */ false);
+    second.suspendedGroupIds = Set.of(GROUP);
+    second.start();
+    cluster.runFor(3_000);
+    try {
+      writeCommands(commandCount);
+    } finally {
+      second.crash(/* mayGarble= */ false);
+      second.suspendedGroupIds = Set.of();
+      second.start();
+      third.start();
+    }
   }
 
   private static LogGaps previewGaps(TestNode node) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One simulated process with one shard, and the disk that outlives it. */
 final class TestNode implements Clock, Network {
@@ -41,6 +42,7 @@ final class TestNode implements Clock, Network {
   boolean isBackgroundPaused;
   long retainedLogBytes = 8 << 10;
   long spooledLogBytes;
+  Set<Integer> suspendedGroupIds = Set.of();
   Store store;
   long checkpointDelayMicros;
 
@@ -86,6 +88,7 @@ final class TestNode implements Clock, Network {
         };
     var work = new WorkScheduler(this, scheduler, () -> isBackgroundPaused);
     host = new GroupHost(environment, createLog(disk), store, work, factory, () -> expiredReadTag);
+    host.getSuspension().setGroupIds(suspendedGroupIds);
     runNow(() -> host.start(endpoint, millis -> copyMillis > millis));
   }
 

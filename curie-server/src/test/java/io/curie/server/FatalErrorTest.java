@@ -24,12 +24,14 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disk errors that halt the JVM, or stop its writes. */
 @EnabledOnOs(OS.LINUX)
 final class FatalErrorTest extends ChildNodeFixture {
   private static final int FATAL_EXIT_STATUS = 70;
   private static final String KEY_PREFIX = "confidential-";
+  private static final String INDEX_PATH = TABLE_PATH + "/indexes/by_status";
   private static final int VALUE_BYTES = 2 << 20;
 
   private final Random random = new Random(1);
@@ -143,37 +145,20 @@ final class FatalErrorTest extends ChildNodeFixture {
 
   @Test
   void damagedNodeRebuildsAnInconsistentIndex() throws Exception {
-    String indexPath = TABLE_PATH + "/indexes/by_status";
-    String query = "{\"where\": {\"status\": \"open\"}}";
-    waitUntil(
-        "the index exists", () -> send("PUT", indexPath, "{\"fields\": [\"status\"]}") == 200);
-    for (int index = 0; index < 4; index++) {
-      String path = TABLE_PATH + "/records/case-" + index;
-      waitUntil(
-          "it is saved", () -> send("PATCH", path, "{\"set\": {\"status\": \"open\"}}") == 200);
-    }
-    // A purge writes all postings to blocks.
-    waitUntil("it is erased", () -> send("POST", TABLE_PATH + "/records/case-0/erase", "") == 200);
-    waitUntil("it is purged", () -> Files.readString(getLogFile()).contains("Purged"));
-    killNode();
-    stopPeer();
+    stopWithPostingBlocksAndOnePeer();
     try (var rocks = new RocksStorage(8 << 20);
         Store store = rocks.openStore(getDataDirectory().resolve("shard0/store"), _ -> {})) {
       store.deleteRange(StoreTable.POSTING_BLOCKS, new byte[0], null);
       store.checkpointAndWait();
     }
     startNode();
-    waitUntil(
-        "the node halts",
-        () -> send("POST", indexPath + "/query", query) == NO_RESPONSE && !process.isAlive());
+    waitUntil("the node halts", () -> queryIndex() == NO_RESPONSE && !process.isAlive());
     assertThat(Files.readString(getLogFile())).contains("a block of an index is missing");
 
     startNode();
 
     for (int count = 0; count < 50; count++) {
-      waitUntil(
-          "a query succeeds",
-          () -> !process.isAlive() || send("POST", indexPath + "/query", query) == 200);
+      waitUntil("a query succeeds", () -> !process.isAlive() || queryIndex() == 200);
     }
     assertThat(process.isAlive()).isTrue();
   }
@@ -225,12 +210,62 @@ final class FatalErrorTest extends ChildNodeFixture {
     checkRefillByOnePeer();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a block of the indexes names no partition to suspend",
+      withExceptions = AssertionError.class)
+  void damagedNodeKeepsRunningWithABadIndexBlock() throws Exception {
+    stopWithPostingBlocksAndOnePeer();
+    stopPeer();
+    for (int node = 0; node < 2; node++) {
+      Files.writeString(getDataDirectory(node).resolve("shard0/corrupt"), "");
+    }
+    for (Path file : listFiles(getDataDirectory().resolve("shard0/store"), ".sst")) {
+      if (Files.readString(file, ISO_8859_1).matches("(?s).*name.{0,2}posting_blocks.*")) {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+          channel.write(ByteBuffer.allocate(16), 0);
+        }
+      }
+    }
+    startPeer(1);
+
+    startNode();
+    waitUntil("the node halts", () -> queryIndex() == NO_RESPONSE && !process.isAlive());
+
+    startNode();
+    waitUntil("the node halts or serves", () -> !process.isAlive() || queryIndex() == 200);
+    for (int count = 0; count < 600 && !process.waitFor(Duration.ofMillis(50)); count++) {
+      queryIndex();
+    }
+
+    assertThat(process.isAlive()).as(Files.readString(getLogFile())).isTrue();
+  }
+
+  private int queryIndex() throws InterruptedException {
+    return send("POST", INDEX_PATH + "/query", "{\"where\": {\"status\": \"open\"}}");
+  }
+
   private void corruptRecordFiles() throws IOException {
     for (Path file : listRecordFiles()) {
       try (FileChannel channel = FileChannel.open(file, WRITE)) {
         channel.write(ByteBuffer.allocate(64), VALUE_BYTES / 2);
       }
     }
+  }
+
+  private void stopWithPostingBlocksAndOnePeer() throws Exception {
+    waitUntil(
+        "the index exists", () -> send("PUT", INDEX_PATH, "{\"fields\": [\"status\"]}") == 200);
+    for (int index = 0; index < 4; index++) {
+      String path = TABLE_PATH + "/records/case-" + index;
+      waitUntil(
+          "it is saved", () -> send("PATCH", path, "{\"set\": {\"status\": \"open\"}}") == 200);
+    }
+    // A purge writes all postings to blocks.
+    waitUntil("it is erased", () -> send("POST", TABLE_PATH + "/records/case-0/erase", "") == 200);
+    waitUntil("it is purged", () -> Files.readString(getLogFile()).contains("Purged"));
+    killNode();
+    stopPeer();
   }
 
   private void stopWithRecordsAndOnePeer() throws Exception {

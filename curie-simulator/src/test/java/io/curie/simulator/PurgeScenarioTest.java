@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures in bulks, and writes to a record that is already purged. */
 final class PurgeScenarioTest {
@@ -136,6 +137,52 @@ final class PurgeScenarioTest {
     script.runSeconds(120);
 
     assertThat(isPurged("erased")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the snapshot keeps its files after a second erasure",
+      withExceptions = AssertionError.class)
+  void purgeWaitsForNoSnapshotThatOpensBetweenTwoErasures() {
+    script.call(0, WRITE);
+    script.update(0, "second", Update.builder().set("status", "open"));
+    script.call(0, new Request.EraseRecord(TABLE, "erased", null));
+    openSnapshot();
+    script.call(0, new Request.EraseRecord(TABLE, "second", null));
+
+    script.runSeconds(120);
+
+    assertThat(isPurged("erased")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a purge waits only 15 s for a lagging site",
+      withExceptions = AssertionError.class)
+  void delayedWriteReachesNoLogAfterAllSitesReportThePurge() {
+    var sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
+    sites.update(0, "erased", Update.builder().set("status", "open"));
+    sites.awaitConvergence();
+    sites
+        .cluster
+        .getNetwork()
+        .setExtraDelay((from, to) -> from.site() == 1 && to.site() == 0, Duration.ofSeconds(45));
+    sites.call(1, WRITE);
+    sites.runSeconds(0.5);
+    sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
+    sites.runSeconds(40);
+    boolean isReported =
+        IntStream.range(0, 2).allMatch(site -> isPurged(new SiteOperator(sites, site), "erased"));
+
+    boolean isLogged = false;
+    for (int count = 0; count < 100 && !isLogged; count++) {
+      sites.runSeconds(0.1);
+      isLogged = sites.cluster.getNodes(0).stream().anyMatch(PurgeScenarioTest::hasMarkerInLog);
+    }
+
+    assertThat(isReported && isLogged)
+        .as("whether a log gets the value after the reports")
+        .isFalse();
   }
 
   private byte[] openSnapshot() {

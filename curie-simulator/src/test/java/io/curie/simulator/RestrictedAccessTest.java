@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token for the region north, in two sites that also hold the records of other regions. */
 final class RestrictedAccessTest {
@@ -346,6 +347,22 @@ final class RestrictedAccessTest {
     assertThat(copy.values())
         .extracting(RecordData::key)
         .containsExactlyInAnyOrder("staying", "arriving");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the feed has one deletion for each changed record of another region",
+      withExceptions = AssertionError.class)
+  void feedDoesNotCountTheChangesOfOtherRegions() {
+    byte[] cursor = followFeed(new HashMap<>(), null);
+    for (int index = 0; index < 5; index++) {
+      sites.update(0, "foreign" + index, createCase("south"));
+    }
+    sites.runSeconds(1);
+
+    var page = (Response.ChangePage) call(CLERK, new Request.ReadChanges(TABLE, 100, cursor, 0));
+
+    assertThat(page.changes()).hasSizeLessThan(2);
   }
 
   private byte[] followFeed(Map<String, RecordData> copy, byte[] cursor) {

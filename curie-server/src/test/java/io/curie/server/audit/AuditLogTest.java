@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 public final class AuditLogTest {
   @TempDir private Path directory;
@@ -144,6 +145,47 @@ public final class AuditLogTest {
     }
 
     assertThat(readLines(directory)).singleElement().asString().contains("slow");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an event stays in memory until the next period",
+      withExceptions = AssertionError.class)
+  void eventOfAnAnsweredRequestSurvivesACrash() throws IOException {
+    try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
+      // The log does not know this buffer, so its close flushes no more than a crash does.
+      new AuditBuffer(log).add(createBatch("a").getFirst());
+    }
+
+    assertThat(readLines(directory)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "requests are served while their events are dropped",
+      withExceptions = AssertionError.class)
+  void unwritableLogRefusesRequests() {
+    var log = new AuditLog(directory.resolve("missing"), 1 << 20, new PrometheusRegistry());
+    try (log) {
+      log.append(createBatch("a"), 2);
+    }
+
+    assertThat(log.isFull()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "all tokens share one budget", withExceptions = AssertionError.class)
+  void oneTokenEvictsNoEventOfAnother() throws IOException {
+    var event =
+        new AuditEvent(0, "other", null, "::1", "get", "cases", null, "ok", List.of("a"), 0, false);
+    try (var log = new AuditLog(directory, 16_000, new PrometheusRegistry())) {
+      log.append(List.of(event), 2);
+      for (int index = 0; index < 500; index++) {
+        log.append(createBatch("key-" + index), 2);
+      }
+    }
+
+    assertThat(readLines(directory)).filteredOn(line -> line.contains("other")).hasSize(1);
   }
 
   @Test
