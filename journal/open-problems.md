@@ -23,12 +23,12 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Limits with a fix left to try
 
-An independent check accepted no proof for these:
+An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for the [delayed write](limits-of-the-fault-model.md#a-site-says-purged-before-a-concurrent-write-arrives), the [audit log](tls-and-audit.md#audit-log), a [form of 0.3.0](bugs/revert-misreads-version-4-history.md), [rounded numbers](bugs/respelled-number-counts-as-edit.md) and an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
 
-- `curie erase` can exit with 0 [before a delayed write](limits-of-the-fault-model.md#a-site-says-purged-before-a-concurrent-write-arrives) reaches a log, and the audit log [can lose events](tls-and-audit.md#audit-log).
-- A revert misreads [a counter that a form of 0.3.0 created](bugs/revert-misreads-version-4-history.md).
-- An import takes [a rounded number](bugs/respelled-number-counts-as-edit.md) for an edit, and a repeated one adds back an edit that a user has removed. The copy of an imported edit [survives a delete](bugs/imported-edit-counts-after-assignment.md).
-- A restricted token's feed shows how often other records change. Discarded values and branch histories are never pruned.
+- A repeated import could reject a row if the history shows that its export was applied.
+- A restricted token's feed could have one placeholder for each poll.
+- A discarded value could be dropped once all sites have the resolution, and no salvage can bring the opposite one.
+- Branch histories grow by 15 bytes for each leadership that writes, because a context or backup of any age may be compared with them. No bound is designed, so no test expects one.
 
 ## Suspected from the code
 
@@ -43,16 +43,14 @@ None of these has been reproduced with a control, and none has a test.
 
 - `former_writes` is renamed only with the forks of the salvage that holds partition 0, so a later salvage that adds other partitions or writes may show a dropped table's history.
 - A rejoin may end both tokens if the salvaged site had revoked the operator's token and created another, instead of rotating it.
-- Seen in the simulator: if a salvage is rejoined into a new cluster, `site retire` does not know the other sites' former incarnations in it, so their history stays pending until they are retired by id.
 - `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease. That matters only if its node was wiped and serves again within 2 s, while a removed node still runs.
 - A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
 - The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped, and
-- With `-DseedMultiplier`, about 1 in 4,000 seeds of `RevertPropertyTest` that mix forms with a job's assignment or removal differ from the model. A conflict has one number more or less, until a repetition or for good. In one, a user's form did not keep the increments that it had read after a blocked removal, and the revert reported the field as `kept`. None counted a job's increment, or any increment twice.
 
 ### Disks, memory and replication
 
 - A user's disk quota gives `EDQUOT` while `statfs` shows free space, so a node should halt instead of reporting `disk_full`. The reserve depends on `statfs` too. It has not been run.
-- A bad block of the shared indexes names no partition, so a damaged shard that [one peer cannot refill](bugs/damaged-shard-halts-again.md) halts whenever it is read. The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. No test has the scrub repair a replica with value files.
+- The refill of a full node copies value files in groups of up to 128 MB, which may not fit its reserve. No test has the scrub repair a replica with value files.
 - One load under faults ended with two disks of 900 MiB full for over 3 minutes. It had quarantined four shards and deleted none, and the fuller of two nodes exceeded the other by the size of one. A repetition without any quarantine did not stay full, and its largest sampled store had 251 MiB, but it wrote only half as much. A node deletes no quarantine by itself, because that may be the last copy for a salvage, so such a disk stays full until the [operator moves it](../docs/runbook.md#full-disk). That cause is not confirmed by a run.
 - An exception in the merge of a remote delta [must halt the node](bugs/exception-in-terms-halts-replicas.md); none is known. A partition that writes much on both sides of its pin [keeps a copy](bugs/pins-and-refills-retain-write-buffers.md) of its buffered rows.
 - A revert's plan excludes the other long reads of a small shard.
