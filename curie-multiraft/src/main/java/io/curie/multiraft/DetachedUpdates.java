@@ -18,21 +18,14 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's intact entries after a gap in its log, which damage or a full disk has left. They may
- * be the only copies, so the store keeps them until the replica is refilled.
+ * A replica's intact entries after a gap in its log. They may be the only copies, so the store
+ * keeps them until the replica is refilled.
  *
  * <p>Row {@code "gd" + group + term + index} in {@link StoreTable#METADATA} is a {@link LogOffer}
  * of one entry.
  */
 record DetachedUpdates(Store store, int groupId) {
   private static final int MAX_READ_BYTES = 256 << 10;
-
-  /** Stores the entries of {@code record} if it is a {@link ShardRecord.DetachedUpdate}. */
-  static void addRecord(Store store, ShardRecord record) {
-    if (record instanceof ShardRecord.DetachedUpdate(int groupId, var update, long previousTerm)) {
-      new DetachedUpdates(store, groupId).addUpdate(update, previousTerm);
-    }
-  }
 
   void addUpdate(LogUpdate update, long previousTerm) {
     createRows(update, previousTerm)

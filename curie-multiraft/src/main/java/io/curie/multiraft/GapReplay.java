@@ -128,9 +128,7 @@ final class GapReplay {
 
   /** The replicas will abstain, but a salvage may need their entries. */
   private void replayEntries(ShardRecord record) {
-    if (record instanceof ShardRecord.DetachedUpdate(int groupId, var update, long previousTerm)) {
-      replayEntries(new ReplicaUpdate(groupId, update, previousTerm));
-    } else if (record instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
+    if (record instanceof ReplicaUpdate(int groupId, LogUpdate update, long previousTerm)
         && !update.entries().isEmpty()) {
       ShardState.StoredReplica replica = state.replicas.get(groupId);
       if (replica != null) {
@@ -152,10 +150,7 @@ final class GapReplay {
         new DetachedUpdates(store, groupId).deleteUpdates();
         state.apply(record);
       }
-      default -> {
-        DetachedUpdates.addRecord(store, record);
-        state.apply(record);
-      }
+      default -> state.apply(record);
     }
   }
 

@@ -16,7 +16,6 @@ import io.curie.raft.RaftMessage;
 import io.curie.raft.ReadRound;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
-import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.util.List;
 import java.util.function.Consumer;
@@ -564,24 +563,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public List<RaftMessage.LogOffer> readDetachedUpdates(long lastIndex, long lastTerm) {
     return log.getDetachedUpdates(id).readUpdates(lastIndex, lastTerm);
-  }
-
-  /** The control group's entries serve no read, and never cease. */
-  @Override
-  public boolean mayDetachEntries() {
-    return id != GroupHost.CONTROL_GROUP;
-  }
-
-  @Override
-  public boolean mayDelayReads(byte[] command) {
-    return getStateMachine().getWorkClass(command) == WorkClass.REMOTE_APPLY;
-  }
-
-  @Override
-  public long tryPersistDetached(LogUpdate update, long previousTerm) {
-    long position = log.tryAppendDetached(id, update, previousTerm);
-    hasDetachedUpdates |= position >= 0;
-    return position;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.curie.multiraft;
 
 import io.curie.protocol.ByteWriter;
-import io.curie.raft.Entry;
 import io.curie.raft.LogUpdate;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
@@ -24,9 +23,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps the {@link ShardState} durable, through log records and periodic checkpoints. */
 final class ShardLog {
   private record Waiter(long position, Runnable callback) {}
-
-  /** Leaves most of the prewritten log of a full disk to votes. */
-  private static final int MAX_DETACHED_BYTES = 512 << 10;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
   private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
@@ -65,9 +61,6 @@ final class ShardLog {
   private boolean isCheckpointRunning;
   private boolean hadSpace = true;
 
-  /** The size of the detached entries since the disk last had space. */
-  private long detachedBytes;
-
   ShardLog(Environment environment, WriteAheadLog log, Store store) {
     this.environment = environment;
     this.log = log;
@@ -93,7 +86,7 @@ final class ShardLog {
     durableCheckpointPosition = state.checkpointPosition;
     if (log.recover(
         state.checkpointPosition,
-        reader -> applyRecord(trimmer.apply(ShardRecordCodec.decode(reader))))) {
+        reader -> state.apply(trimmer.apply(ShardRecordCodec.decode(reader))))) {
       return true;
     }
     gapReplay = new GapReplay(log, state, store, trimmer, environment.tuning().retainedLogBytes());
@@ -105,11 +98,6 @@ final class ShardLog {
         environment.address());
     requestCheckpoint(() -> {});
     return true;
-  }
-
-  private void applyRecord(ShardRecord record) {
-    DetachedUpdates.addRecord(store, record);
-    state.apply(record);
   }
 
   /** Reads the records of {@link #recover} again. */
@@ -171,18 +159,6 @@ final class ShardLog {
   long appendUpdate(int groupId, LogUpdate update, long previousTerm) {
     entryCount += update.entries().size();
     return writeRecord(new ShardRecord.ReplicaUpdate(groupId, update, previousTerm));
-  }
-
-  /** Logs entries apart from a replica's log, and returns their position, or -1 without space. */
-  long tryAppendDetached(int groupId, LogUpdate update, long previousTerm) {
-    long sizeBytes = update.entries().stream().mapToLong(Entry::getSizeBytes).sum();
-    if (isSyncLagging() || detachedBytes + sizeBytes > MAX_DETACHED_BYTES) {
-      return -1;
-    }
-    detachedBytes += sizeBytes;
-    var record = new ShardRecord.DetachedUpdate(groupId, update, previousTerm);
-    DetachedUpdates.addRecord(store, record);
-    return writeRecord(record);
   }
 
   long getEntryCount() {
@@ -284,9 +260,6 @@ final class ShardLog {
     log.tick();
     if (gapReplay != null && gapReplay.hasDeferredUpdates() && hasSpace()) {
       gapReplay.copyDeferredUpdates();
-    }
-    if (hasSpace()) {
-      detachedBytes = 0;
     }
     if (hadSpace != hasSpace()) {
       hadSpace = !hadSpace;

@@ -60,8 +60,4 @@ sealed interface ShardRecord {
 
   @Tag(9)
   record LineageUpdate(NodeLineage lineage) implements ShardRecord {}
-
-  /** Adds to the {@link DetachedUpdates} of a replica. No summary covers it. */
-  @Tag(10)
-  record DetachedUpdate(int groupId, LogUpdate update, long previousTerm) implements ShardRecord {}
 }

@@ -104,8 +104,6 @@ final class ShardState {
         unclearedGroups.add(groupId);
       }
       case GenerationStart start -> lineage.apply(start);
-      case ShardRecord.DetachedUpdate(int groupId, var update, long previousTerm) ->
-          requireNonNull(replicas.get(groupId)).raftState.replayDetached(update, previousTerm);
       case ShardRecord.Summary _ -> {}
       case PeerMark(int node, var mark) -> {
         peerMarks.put(node, mark);

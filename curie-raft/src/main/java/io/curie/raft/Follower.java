@@ -3,8 +3,6 @@ package io.curie.raft;
 import io.curie.raft.RaftMessage.Append;
 import io.curie.raft.RaftMessage.AppendReply;
 import io.curie.raft.RaftMessage.AppendStatus;
-import io.curie.raft.RaftMessage.DetachedAppend;
-import io.curie.raft.RaftMessage.DetachedReply;
 import io.curie.raft.RaftMessage.ReadIndexReply;
 import io.curie.raft.RaftMessage.ReadIndexRequest;
 import java.util.List;
@@ -25,11 +23,6 @@ final class Follower implements Role {
   private long acknowledgedIndex;
   private long leaderCommitIndex;
   private boolean isAcknowledgmentDue;
-
-  // The end of the last stored DetachedAppend, and the position that makes it durable.
-  private long detachedIndex;
-  private long detachedPosition;
-  private boolean isDetachedReplyDue;
 
   Follower(LocalReplica local, int leaderNode, int timeoutTicks) {
     this.local = local;
@@ -75,19 +68,6 @@ final class Follower implements Role {
     }
   }
 
-  void onDetachedAppend(DetachedAppend append) {
-    var update =
-        new LogUpdate(null, append.commitIndex() + 1, append.entries(), append.commitIndex());
-    if (update.getLastIndex() > detachedIndex && !local.isRecovering()) {
-      long position = local.tryPersistDetached(update, append.commitTerm());
-      if (position >= 0) {
-        detachedIndex = update.getLastIndex();
-        detachedPosition = position;
-      }
-    }
-    isDetachedReplyDue = detachedIndex > 0;
-  }
-
   void onReadIndexReply(ReadIndexReply reply) {
     if (local.hasDurableState()) {
       learnCommitIndex(reply.commitIndex());
@@ -110,11 +90,6 @@ final class Follower implements Role {
       sendReply(AppendStatus.ACCEPTED, durableMatchIndex);
     }
     isAcknowledgmentDue = false;
-    if (isDetachedReplyDue && local.isDurable(detachedPosition)) {
-      isDetachedReplyDue = false;
-      int incarnation = local.state.hardState.incarnation();
-      local.send(leaderNode, new DetachedReply(local.getTerm(), detachedIndex, incarnation));
-    }
     if (reads.pollSendDue() && leaderStatus != null) {
       if (local.getMembership().isMajority(local.node, leaderNode)) {
         leaderStatus.requestRound();

@@ -38,9 +38,6 @@ public final class Leader implements Role {
   /** The last {@link CommitBound} of this term, or -1. */
   private long boundIndex = -1;
 
-  /** The ticks for which a voter without any disk reserve has been needed for a majority. */
-  private int exhaustedDiskTicks;
-
   private @Nullable Replicator transferTarget;
   private int transferTicks;
   private boolean isTimeoutNowDue;
@@ -197,14 +194,6 @@ public final class Leader implements Role {
     }
   }
 
-  void onDetachedReply(int node, RaftMessage.DetachedReply reply) {
-    Replicator replicator = findReplicator(node);
-    if (replicator != null) {
-      replicator.onDetachedReply(reply);
-      advanceCommitIndex();
-    }
-  }
-
   void onReadIndexRequest(int node, ReadIndexRequest request) {
     if (local.getMembership().isMember(node)) {
       forwardedReads.add(new ForwardedRead(node, request.round(), reads.joinNextRound()));
@@ -222,7 +211,9 @@ public final class Leader implements Role {
   }
 
   void advanceCommitIndex() {
-    long index = getQuorumValue(local.getDurableIndex(), Replicator::getStoredIndex);
+    long index =
+        getQuorumValue(
+            local.getDurableIndex(), voter -> voter.countsForQuorum() ? voter.getMatchIndex() : 0);
     if (local.getDurableIndex() <= boundIndex) {
       if (index >= firstIndex && index > local.state.commitIndex && endsWithCommitBound()) {
         appendNoOp();
@@ -247,13 +238,9 @@ public final class Leader implements Role {
     }
     reads.tick();
     replicators.forEach(Replicator::tick);
-    if (isBlockedByFullDisk()
-        && knowsEveryCommit()
-        && !endsWithCommitBound()
-        && !isCommittingDetachedEntries()) {
+    if (isBlockedByFullDisk() && knowsEveryCommit() && !endsWithCommitBound()) {
       appendCommitBound();
     }
-    offerDetachedEntries();
     if (transferTarget != null) {
       isTimeoutNowDue = true;
       if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
@@ -332,33 +319,6 @@ public final class Leader implements Role {
     if (knowsEveryCommit()) {
       local.readableTerm = term;
     }
-  }
-
-  /**
-   * Reads may wait for an uncommitted command, or for one that only a ready leader proposes. A
-   * voter that can store no more than that still commits it; see
-   * journal/bugs/full-disks-stop-reads.md.
-   */
-  private void offerDetachedEntries() {
-    boolean isExhausted = hasFullVoter() && !isMajority(true, Replicator::acceptsNeededCommands);
-    exhaustedDiskTicks = isExhausted ? exhaustedDiskTicks + 1 : 0;
-    if (isExhausted
-        && exhaustedDiskTicks % Timeouts.RESPONSE_TICKS == 0
-        && local.host.mayDetachEntries()
-        && (local.state.commitIndex < readyIndex || hasAwaitedCommand())) {
-      otherVoters.forEach(Replicator::sendDetachedEntries);
-    }
-  }
-
-  private boolean hasAwaitedCommand() {
-    return local.log.getEntries(local.state.commitIndex, local.log.getLastIndex()).stream()
-        .anyMatch(
-            entry -> entry.type() == Entry.Type.COMMAND && local.host.mayDelayReads(entry.data()));
-  }
-
-  /** A further {@link CommitBound} would postpone that commit again. */
-  private boolean isCommittingDetachedEntries() {
-    return getQuorumValue(Long.MAX_VALUE, Replicator::getDetachedIndex) > local.state.commitIndex;
   }
 
   private long findInheritedIndex() {

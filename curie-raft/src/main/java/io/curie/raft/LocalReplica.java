@@ -189,22 +189,6 @@ final class LocalReplica {
     }
   }
 
-  /** Returns the position that makes {@code update} durable, or -1 if it is not stored. */
-  long tryPersistDetached(LogUpdate update, long previousTerm) {
-    // A recovery must find the term before any entry of it.
-    persistChanges();
-    long position = host.tryPersistDetached(update, previousTerm);
-    if (position >= 0) {
-      state.replayDetached(update, previousTerm);
-      pendingWrites.add(new PendingWrite(position, /* lastIndex= */ 0));
-    }
-    return position;
-  }
-
-  boolean isDurable(long position) {
-    return position <= durablePosition;
-  }
-
   void onDurable(long position) {
     durablePosition = position;
     while (!pendingWrites.isEmpty() && pendingWrites.element().position <= position) {

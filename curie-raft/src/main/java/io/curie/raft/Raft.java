@@ -272,9 +272,6 @@ public final class Raft {
     switch (message) {
       case Append append -> follow(sender).onAppend(append);
       case ReadIndexReply reply -> follow(sender).onReadIndexReply(reply);
-      case RaftMessage.DetachedAppend append -> follow(sender).onDetachedAppend(append);
-      case RaftMessage.DetachedReply reply when role instanceof Leader leader ->
-          leader.onDetachedReply(sender, reply);
       case VoteRequest request -> answerVote(sender, request);
       case LogOffer offer when getLeaderNode() == NO_NODE && canCampaign() -> {
         if (repair.acceptOffer(offer)) {

@@ -34,24 +34,6 @@ public interface RaftHost {
     return List.of();
   }
 
-  /** Returns whether a leader may send a {@link RaftMessage.DetachedAppend}. */
-  default boolean mayDetachEntries() {
-    return false;
-  }
-
-  /** Returns whether reads may wait until {@code command} is committed. */
-  default boolean mayDelayReads(byte[] command) {
-    return false;
-  }
-
-  /**
-   * Like {@link #persist}, for entries that {@link #readDetachedUpdates} must return from now on.
-   * Returns -1, without any effect, if the disk has no space for them.
-   */
-  default long tryPersistDetached(LogUpdate update, long previousTerm) {
-    return -1;
-  }
-
   /** Returns whether the disk can take more commands. */
   boolean canStoreCommands();
 

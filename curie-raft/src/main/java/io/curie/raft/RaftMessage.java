@@ -115,16 +115,4 @@ public sealed interface RaftMessage {
       return new LogOffer(newTerm, previousIndex, previousTerm, entries, commitIndex);
     }
   }
-
-  /**
-   * Asks a voter that has no disk space to catch up to store only the uncommitted {@code entries}.
-   * It keeps them apart from its log, like those after a gap, and votes by their end.
-   */
-  @Tag(10)
-  record DetachedAppend(long term, long commitIndex, long commitTerm, List<Entry> entries)
-      implements RaftMessage {}
-
-  /** States that the entries of a {@link DetachedAppend} that ends at {@code index} are durable. */
-  @Tag(11)
-  record DetachedReply(long term, long index, @Fixed int incarnation) implements RaftMessage {}
 }

@@ -23,10 +23,6 @@ final class Replicator {
   private final LocalReplica local;
   private @Nullable Integer incarnation;
   private long matchIndex;
-
-  /** Each entry up to this index is committed, or durable apart from the member's log. */
-  private long detachedIndex;
-
   private long sentIndex;
   private long sentCommitIndex;
 
@@ -64,45 +60,6 @@ final class Replicator {
 
   long getMatchIndex() {
     return matchIndex;
-  }
-
-  /** Returns the index up to which the member supports the commit of entries. */
-  long getStoredIndex() {
-    return countsForQuorum() ? Math.max(matchIndex, detachedIndex) : 0;
-  }
-
-  long getDetachedIndex() {
-    return detachedIndex;
-  }
-
-  /** Returns whether the member takes the commands that cannot commit without it into its log. */
-  boolean acceptsNeededCommands() {
-    return isResponsive() && hasDiskReserve;
-  }
-
-  /** Sends the uncommitted entries if they are few, and the member's disk has no reserve left. */
-  void sendDetachedEntries() {
-    RaftLog log = local.log;
-    long commitIndex = local.state.commitIndex;
-    if (isResponsive()
-        && !hasDiskReserve
-        && !isRecovering()
-        && getStoredIndex() < log.getLastIndex()
-        && log.getSizeBytes(commitIndex, log.getLastIndex()) <= MAX_APPEND_BYTES) {
-      local.send(
-          node,
-          new RaftMessage.DetachedAppend(
-              local.getTerm(),
-              commitIndex,
-              log.getTerm(commitIndex),
-              log.getEntries(commitIndex, log.getLastIndex())));
-    }
-  }
-
-  void onDetachedReply(RaftMessage.DetachedReply reply) {
-    if (incarnation != null && incarnation == reply.incarnation()) {
-      detachedIndex = Math.max(detachedIndex, reply.index());
-    }
   }
 
   /** Returns whether the member's acknowledgments count toward a majority. */
@@ -294,7 +251,6 @@ final class Replicator {
     if (incarnation == null || incarnation != reply.incarnation()) {
       incarnation = reply.incarnation();
       matchIndex = 0;
-      detachedIndex = 0;
       isKeepingUp = false;
       if (reply.integrity() != Integrity.INTACT) {
         local.log.append(Entry.createNoOp(local.getTerm()));
