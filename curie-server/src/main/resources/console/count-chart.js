@@ -56,7 +56,8 @@ export async function createCountChart(table, index, where, name) {
     shown.length < groups.length &&
       `Only the ${top ? `${MAX_VALUE_COUNT} largest groups` : `${MAX_PERIOD_COUNT} latest periods`} are shown.`,
     !top && "Periods without a match are omitted.",
-    suppressed && "Groups of under 5 records, or the records of a group that may only count, are omitted.",
+    suppressed &&
+      "Groups of under 5 records, or the records of a group that may only count, are omitted.",
   ];
   const chart = createTable(["Group", "Records", "Relative size"], rows);
   return createCard(
