@@ -120,6 +120,46 @@ final class ReleasedBackupTest {
     }
   }
 
+  @Test
+  void erasureChecksTheHistoryOfADroppedTableOfAnEarlierRelease() throws IOException {
+    extractFixture("copy-0.2.0.zip");
+    var shape = new ClusterShape(1, 1, 2, 1, /* tls= */ false, ClusterShape.ANY_PORT);
+    try (DevCluster cluster = DevCluster.create(directory.resolve("cluster"), shape)) {
+      restoreFixture(cluster);
+      execute("site retire site0 --yes").assertSuccess();
+      execute("table declare-origin visits --original").assertSuccess();
+      execute("table create cases-before --history-days 30").assertSuccess();
+      execute("table drop cases-before --delete-all-records").assertSuccess();
+
+      CommandResult erasure = execute("erase cases 17 --yes --wait 120");
+
+      erasure.assertFailure(1, "declare-origin");
+      assertThat(erasure.output()).contains("possible copy cases-before");
+      execute("table declare-origin cases-before --copy-of cases").assertSuccess();
+      execute("erase cases-before 17 --yes --allow-absent --wait 0").assertSuccess();
+      execute("erasure-status cases 17 --wait 120").assertSuccess();
+      assertThat(ClusterFiles.findText(cluster, "~Qx7#Vk2@Zp9!Jw4")).isEmpty();
+    }
+  }
+
+  @Test
+  void erasureInADroppedTableOfAnEarlierReleaseChecksItsCopy() throws IOException {
+    extractFixture("copy-0.2.0.zip");
+    var shape = new ClusterShape(1, 1, 2, 1, /* tls= */ false, ClusterShape.ANY_PORT);
+    try (DevCluster cluster = DevCluster.create(directory.resolve("cluster"), shape)) {
+      restoreFixture(cluster);
+      execute("table drop cases --delete-all-records").assertSuccess();
+
+      CommandResult erasure = execute("erase cases 17 --yes --allow-absent --wait 120");
+
+      erasure.assertFailure(1, "declare-origin");
+      assertThat(erasure.output()).contains("possible copy cases-before");
+      execute("table declare-origin cases-before --copy-of cases").assertSuccess();
+      assertThat(execute("erasure-status cases 17").output())
+          .contains("copy cases-before: holds the record");
+    }
+  }
+
   private void restoreFixture(DevCluster cluster) throws IOException {
     String secret = Files.readString(directory.resolve("secret"));
     for (Path file : cluster.describe().listConfigFiles(cluster.getDirectory())) {

@@ -224,7 +224,7 @@ public final class CatalogService {
 
   /**
    * Records that earlier releases copied no table other than the {@code sources} into {@code
-   * table}, which may be dropped. It deletes no mark.
+   * table}, which may be dropped if such a release declared it. It deletes no mark.
    */
   public void declareOrigin(AdminArguments arguments, Consumer<Response> callback) {
     arguments.checkNames("table", "sources");
@@ -237,7 +237,7 @@ public final class CatalogService {
         callback,
         catalog -> {
           Stream.concat(Stream.of(table), sources.stream())
-              .filter(name -> !catalog.getDroppedTables().contains(name))
+              .filter(name -> !catalog.isEarlierReleaseTable(name))
               .forEach(catalog::getTable);
           List<CatalogChange> changes = new ArrayList<>();
           for (String source : sources) {

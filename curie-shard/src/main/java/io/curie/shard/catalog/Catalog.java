@@ -88,6 +88,11 @@ public final class Catalog {
    */
   static final String OMISSION_KEY = "omits_dropped_tables";
 
+  /**
+   * Lists the omitted tables whose names an earlier release first declared. No record has this key.
+   */
+  static final String OMITTED_EARLIER_TABLES_KEY = "omitted_earlier_tables";
+
   /** Of one index. Every shard holds all definitions, and receives them in one message. */
   private static final int MAX_FIELD_NAMES_LENGTH = 4096;
 
@@ -155,7 +160,7 @@ public final class Catalog {
 
   private void addDefinition(String recordKey, List<Value> items) {
     String[] key = recordKey.split("/", -1);
-    if (key[0].equals("table") && items.size() == 1) {
+    if (key[0].equals("table") && isEarlierReleaseDefinition(items)) {
       earlierReleaseTables.add(key[1]);
     }
     switch (key[0]) {
@@ -203,10 +208,21 @@ public final class Catalog {
               new CopyMark(
                   key[1], key[2], key.length > 3 ? key[3] : null, CopyMark.State.parse(items)));
       case OMISSION_KEY -> omitsDroppedTables = true;
+      case OMITTED_EARLIER_TABLES_KEY -> earlierReleaseTables.addAll(toStrings(items));
       case "index" -> addIndex(key[1], key[2], toStrings(items));
       case ServingIndexes.KIND -> servingIndexes.addDefinition(recordKey, items);
       default -> credentials.addDefinition(recordKey, items);
     }
+  }
+
+  /** Returns whether {@code items} define a table whose name an earlier release first declared. */
+  static boolean isEarlierReleaseDefinition(List<Value> items) {
+    return items.size() == 1;
+  }
+
+  /** Returns whether an earlier release first declared {@code table}, which may be dropped. */
+  public boolean isEarlierReleaseTable(String table) {
+    return earlierReleaseTables.contains(table);
   }
 
   /** Ignores a definition with an empty field name, which earlier releases stored. */

@@ -8,11 +8,13 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -48,10 +50,11 @@ public record SystemTableReader(
 
   /**
    * Returns what each shard holds. Of a dropped table that is only what the status of an erasure
-   * needs: its marks as a copy, and with those its former writes.
+   * needs: its marks as a copy, with those its former writes, and its name if an earlier release
+   * declared it.
    */
   public Value readSharedDefinitions() {
-    Set<String> droppedTables = new HashSet<>();
+    Set<String> droppedTables = new TreeSet<>();
     readPrefix(Catalog.getDropKey(""), _ -> true, SCAN_STEP_RECORD_COUNT)
         .forEach(
             (key, marker) -> {
@@ -68,10 +71,21 @@ public record SystemTableReader(
             return true;
           }
           return !TABLE_KINDS.contains(parts[0])
+              || key.equals(Catalog.getTableKey(parts[1]))
               || !droppedTables.contains(parts[1])
               || (parts[0].equals(FORMER_WRITES_KIND) && copies.contains(parts[1]));
         };
     Map<String, Value> definitions = readPrefix("", isShared, SCAN_STEP_RECORD_COUNT);
+    List<String> earlierReleaseTables = new ArrayList<>();
+    for (String table : droppedTables) {
+      Value definition = definitions.remove(Catalog.getTableKey(table));
+      if (definition != null && Catalog.isEarlierReleaseDefinition(definition.asList())) {
+        earlierReleaseTables.add(table);
+      }
+    }
+    if (!earlierReleaseTables.isEmpty()) {
+      definitions.put(Catalog.OMITTED_EARLIER_TABLES_KEY, Value.from(earlierReleaseTables));
+    }
     if (!droppedTables.isEmpty()) {
       definitions.put(Catalog.OMISSION_KEY, Value.from(List.of()));
     }
