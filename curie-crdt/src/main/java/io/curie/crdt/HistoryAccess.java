@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,7 +248,10 @@ public final class HistoryAccess {
 
   private Version4Presence getPresence(Restriction.Limit limit) {
     return presenceByLimit.computeIfAbsent(
-        limit, _ -> new Version4Presence(record, writes, entries -> selectEntries(limit, entries)));
+        limit,
+        _ ->
+            new Version4Presence(
+                record, writes, entries -> selectEntries(limit, entries), createMatcher(limit)));
   }
 
   /** An array is one register, so that of an ancestor can hold the limited field too. */
@@ -268,23 +272,27 @@ public final class HistoryAccess {
       List<Entry> entries,
       @Nullable VersionVector presentSequences,
       @Nullable Integer salvageActor) {
+    return entries.stream()
+        .filter(createMatcher(limit))
+        .map(
+            entry ->
+                new Anchor(
+                    entry.getDot(),
+                    DiscardedValues.hashValue(entry),
+                    DiscardedValues.hashField(entry),
+                    presentSequences,
+                    salvageActor))
+        .toList();
+  }
+
+  /** Returns the test of whether an entry alone would meet {@code limit}. */
+  private static Predicate<Entry> createMatcher(Restriction.Limit limit) {
     var access = new RecordAccess(new Restriction(List.of(limit), List.of()));
-    List<Anchor> found = new ArrayList<>();
-    for (Entry entry : entries) {
-      if (DiscardedValues.isValue(entry)) {
-        Delta delta =
-            Delta.create(entry.stamp(), VersionVector.EMPTY, List.of(), List.of(entry), List.of());
-        if (access.allowsRecord(CrdtRecord.EMPTY.apply(delta))) {
-          found.add(
-              new Anchor(
-                  entry.getDot(),
-                  DiscardedValues.hashValue(entry),
-                  DiscardedValues.hashField(entry),
-                  presentSequences,
-                  salvageActor));
-        }
-      }
-    }
-    return found;
+    return entry ->
+        DiscardedValues.isValue(entry)
+            && access.allowsRecord(
+                CrdtRecord.EMPTY.apply(
+                    Delta.create(
+                        entry.stamp(), VersionVector.EMPTY, List.of(), List.of(entry), List.of())));
   }
 }

@@ -183,6 +183,11 @@ public record RecordedWrite(
         || (operation == Operation.REVERT && !isEffectOmitted() && decodeEffect().isDelete());
   }
 
+  /** Returns false if this entry shows that its format version is 5 or later. */
+  public boolean mayBeVersion4() {
+    return decodeEffect().details() == null;
+  }
+
   /** Returns this write as one of no job, which every revert treats as another writer's edit. */
   public RecordedWrite withoutJob() {
     var writer = new Author(author.token(), author.user(), /* job= */ null);

@@ -60,6 +60,28 @@ final class HistoryAccessTest {
         List.of());
   }
 
+  @ParameterizedTest(name = "removedRegion={0}")
+  @ValueSource(strings = {"south", "east", "north"})
+  void removalOfAnotherElementHidesNoVersion4Write(String removedRegion) {
+    var site = new HistoryReplica(0);
+    site.isVersion4 = true;
+    site.update("create", builder().add("regions", "north", "east", "south"));
+    site.update("remove", builder().remove("regions", removedRegion));
+    site.update("first", builder().set("note", 1));
+    site.update("second", builder().set("note", 2));
+    var limit =
+        new Restriction.Limit(
+            FieldPath.of("regions"), List.of(Value.of("north"), Value.of("east")));
+    var restriction = new Restriction(List.of(limit), List.of());
+
+    assertThat(site.listEntries(restriction)).hasSize(4);
+
+    site.update("leave", builder().remove("regions", "north", "east"));
+    site.update("secret", builder().set("note", 3));
+    site.update("return", builder().add("regions", "north"));
+    assertThat(site.listEntries(restriction)).map(HistoryEntry::job).doesNotContain("secret");
+  }
+
   @Test
   void limitContinuesIntoTheObjectsOfAnArray() {
     var site = new HistoryReplica(0);

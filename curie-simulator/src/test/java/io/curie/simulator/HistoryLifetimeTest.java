@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
+import io.curie.crdt.Version4Rows;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -21,6 +22,7 @@ import io.curie.protocol.RevertPage;
 import io.curie.protocol.RevertResult;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.records.HistoryRows;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import java.time.Duration;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a history ends in one site of three nodes, and what one wrong clock does to that. */
 final class HistoryLifetimeTest {
@@ -452,15 +455,7 @@ final class HistoryLifetimeTest {
     call(new RevertJob(TABLE, "reverted", false, null, 100, null));
     new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
     site.call(0, new Request.PutTable(TABLE, false, null, 30));
-    var backups = new Backups(site.cluster, new AdminCalls(site.cluster));
-    Backups.Image backup = backups.createBackup(0);
-    // Without this record, the catalog is as a creation by 0.3.0 leaves it.
-    var formerWritesKey = RecordKey.of(Limits.SYSTEM_TABLE, Catalog.getFormerWritesKey(TABLE));
-    backup.partitions().get(Partitioner.SYSTEM_PARTITION).records().remove(formerWritesKey);
-    site.cluster.wipeSite(0);
-    site.cluster.getNodes(0).forEach(SimulatedNode::start);
-    backups.restore(0, backup);
-    site.runSeconds(5);
+    convertToVersion4();
 
     assertThat(readHistory(key)).isEmpty();
     keys.forEach(each -> assertThat(readHistory(each)).isEmpty());
@@ -477,6 +472,90 @@ final class HistoryLifetimeTest {
       cursor = page.cursor();
     } while (cursor != null);
     assertThat(entries).hasSize(2);
+  }
+
+  @Test
+  void recreationWithAFastClockHidesNoDeletionAfterTheUpgrade() {
+    recreateWithAFastClock();
+    convertToVersion4();
+    write("case", null, Update.builder().set("name", "Ada"));
+    site.delete(0, "case");
+
+    assertThat(readHistory("case")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only times order a deletion and a creation of version 4",
+      withExceptions = AssertionError.class)
+  void recreationWithAFastClockHidesNoDeletionOfVersion4() {
+    recreateWithAFastClock();
+    write("case", null, Update.builder().set("name", "Ada"));
+    site.delete(0, "case");
+    convertToVersion4();
+
+    assertThat(readHistory("case")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the entry of a deletion marks writes as former",
+      withExceptions = AssertionError.class)
+  void tableThatVersion4CreatedAgainInheritsNoHistoryOfAnUnrecordedDeletion() {
+    write("case", null, Update.builder().set("name", "Ada"));
+    call(new Request.PutTable(TABLE, null, null, 0));
+    site.runSeconds(5);
+    site.delete(0, "case");
+    new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
+    call(new Request.PutTable(TABLE, false, null, 30));
+    convertToVersion4();
+    write("case", null, Update.builder().set("name", "Eve"));
+
+    assertThat(readHistory("case")).hasSize(1);
+  }
+
+  private void recreateWithAFastClock() {
+    new SiteOperator(site, 0).execute("table.drop", Map.of("table", TABLE));
+    setAllClocks(Duration.ofDays(1));
+    call(new Request.PutTable(TABLE, false, null, 30));
+    setAllClocks(Duration.ZERO);
+  }
+
+  /** Restores the site with the catalog and the history entries that 0.3.0 would have stored. */
+  private void convertToVersion4() {
+    var backups = new Backups(site.cluster, new AdminCalls(site.cluster));
+    Backups.Image backup = backups.createBackup(0);
+    var formerWritesKey = RecordKey.of(Limits.SYSTEM_TABLE, Catalog.getFormerWritesKey(TABLE));
+    backup.partitions().get(Partitioner.SYSTEM_PARTITION).records().remove(formerWritesKey);
+    for (Backups.PartitionImage image : backup.partitions()) {
+      image
+          .records()
+          .replaceAll((key, row) -> HistoryRows.isRowKey(key) ? Version4Rows.convertRow(row) : row);
+    }
+    site.cluster.wipeSite(0);
+    site.cluster.getNodes(0).forEach(SimulatedNode::start);
+    backups.restore(0, backup);
+    site.runSeconds(5);
+  }
+
+  @Test
+  void eventTimeThatBothClocksAcceptIsWrittenIfOnlyTwoNodesStart() {
+    for (SimulatedNode slowNode : nodes.subList(0, 2)) {
+      nodes.stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::crash);
+      nodes.forEach(
+          node -> node.setClockOffset(Duration.ofMinutes(node.equals(slowNode) ? -20 : 0)));
+      nodes.subList(0, 2).forEach(SimulatedNode::start);
+      site.runSeconds(20);
+      Instant time = Instant.ofEpochMilli(slowNode.getWallMillis()).plus(Duration.ofMinutes(10));
+      Update update = Update.builder().set("status", 1).eventTime(time).build();
+
+      for (String key : keys) {
+        var write = new Request.UpdateRecord(TABLE, key, update, null);
+        call(write);
+        var batch = new Request.Bulk(TABLE, List.of(write), null, /* isAtomic= */ true);
+        assertThat(site.call(slowNode, batch)).isNotInstanceOf(Response.Failure.class);
+      }
+    }
   }
 
   @Test

@@ -39,13 +39,13 @@ public record WriteCommand(
 
   /**
    * Adapts a write whose {@code timestampMillis} is too early if the time is {@code latestMillis}.
-   * Its history entry expires that much later. An event time between the two may or may not be in
-   * the future, so it gets a retryable error.
+   * Its history entry expires that much later. An event time that only the later clock accepts gets
+   * a retryable error.
    */
   WriteCommand adaptToLag(long timestampMillis, long latestMillis) {
     Mutation.Timed timed = Mutation.findTimed(mutation);
     if (timed != null
-        && timed.eventTimeMillis() > timestampMillis + IGNORED_LAG.toMillis()
+        && timed.eventTimeMillis() > timestampMillis + Mutation.Timed.MAX_LEAD.toMillis()
         && timed.eventTimeMillis() <= latestMillis + Mutation.Timed.MAX_LEAD.toMillis()) {
       var error =
           new CurieException(

@@ -118,7 +118,12 @@ public final class Gateway {
         && backend.findCredential(session.getTokenHash(), getSiteMillis()) == null
         && session.findIdentity(provider, getSiteMillis()) == null) {
       session.verifyJwt(
-          provider, loop, () -> awaitCredential(session, request, onSuccess, onFailure), onFailure);
+          provider,
+          getSiteMillis(),
+          backend.getEarliestMillis(loop.getWallMillis()),
+          loop,
+          () -> awaitCredential(session, request, onSuccess, onFailure),
+          onFailure);
     } else {
       awaitCredential(session, request, onSuccess, onFailure);
     }

@@ -81,10 +81,17 @@ public final class Session {
 
   /** Verifies the token as a JWT, and runs one of the callbacks on {@code loop}. */
   void verifyJwt(
-      IdentityProvider provider, Executor loop, Runnable onSuccess, Consumer<Failure> onFailure) {
+      IdentityProvider provider,
+      long nowMillis,
+      long earliestMillis,
+      Executor loop,
+      Runnable onSuccess,
+      Consumer<Failure> onFailure) {
     provider.verifyToken(
         token,
         tokenHash,
+        nowMillis,
+        earliestMillis,
         verified ->
             loop.execute(
                 () -> {

@@ -18,13 +18,19 @@ public final class Identity {
   private final Map<String, Object> claims;
   private final String user;
   private final List<String> groups;
+  private final long startMillis;
   private final long expiryMillis;
   private final JWK signingKey;
 
   /** Throws {@link CurieException} if the claim that names the user is unusable. */
   Identity(
-      Map<String, Object> claims, ProviderSettings settings, long expiryMillis, JWK signingKey) {
+      Map<String, Object> claims,
+      ProviderSettings settings,
+      long startMillis,
+      long expiryMillis,
+      JWK signingKey) {
     this.claims = claims;
+    this.startMillis = startMillis;
     this.expiryMillis = expiryMillis;
     this.signingKey = signingKey;
     String userClaim = isUnverified(settings.userClaim()) ? "sub" : settings.userClaim();
@@ -69,6 +75,10 @@ public final class Identity {
         .distinct()
         .sorted(Value::compareScalars)
         .toList();
+  }
+
+  long getStartMillis() {
+    return startMillis;
   }
 
   long getExpiryMillis() {

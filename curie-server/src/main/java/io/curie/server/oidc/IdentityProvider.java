@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -134,13 +135,25 @@ public final class IdentityProvider implements AutoCloseable {
     return verified == null ? null : verified.identity();
   }
 
-  /** Runs one of the callbacks, on any thread. */
+  /**
+   * Runs one of the callbacks, on any thread.
+   *
+   * @param nowMillis the site's time, at which {@code nbf} is checked
+   * @param earliestMillis the earliest time that may be right, at which {@code exp} is checked. The
+   *     caller must still test {@link #isValid}.
+   */
   public void verifyToken(
-      String token, String tokenHash, Consumer<Identity> onSuccess, Consumer<Failure> onFailure) {
+      String token,
+      String tokenHash,
+      long nowMillis,
+      long earliestMillis,
+      Consumer<Identity> onSuccess,
+      Consumer<Failure> onFailure) {
     var _ =
         CompletableFuture.completedFuture(token)
             .thenApplyAsync(IdentityProvider::parseToken, verifier)
             .thenComposeAsync(this::verifyJwt, verifier)
+            .thenApply(identity -> checkLifetime(identity, nowMillis, earliestMillis))
             .whenComplete(
                 (identity, error) -> {
                   if (error == null) {
@@ -150,6 +163,16 @@ public final class IdentityProvider implements AutoCloseable {
                     onFailure.accept(toFailure(error.getCause()));
                   }
                 });
+  }
+
+  private static Identity checkLifetime(Identity identity, long nowMillis, long earliestMillis) {
+    if (earliestMillis >= identity.getExpiryMillis()) {
+      throw createRefusal("Expired JWT");
+    }
+    if (nowMillis < identity.getStartMillis()) {
+      throw createRefusal("JWT before use time");
+    }
+    return identity;
   }
 
   private static Failure toFailure(@Nullable Throwable cause) {
@@ -228,8 +251,13 @@ public final class IdentityProvider implements AutoCloseable {
         new DefaultJWTClaimsVerifier<SecurityContext>(
             settings.audience(),
             new JWTClaimsSet.Builder().issuer(settings.issuer().toString()).build(),
-            Sets.newHashSet("exp"));
-    claimsVerifier.setMaxClockSkew(MAX_CLOCK_SKEW_SECONDS);
+            Sets.newHashSet("exp")) {
+          /** Disables the checks against the node's own clock. */
+          @Override
+          protected @Nullable Date currentTime() {
+            return null;
+          }
+        };
     try {
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
       claimsVerifier.verify(claims, null);
@@ -239,7 +267,12 @@ public final class IdentityProvider implements AutoCloseable {
       }
       long expiryMillis =
           claims.getExpirationTime().toInstant().plusSeconds(MAX_CLOCK_SKEW_SECONDS).toEpochMilli();
-      return new Identity(claims.getClaims(), settings, expiryMillis, signingKey);
+      Date notBefore = claims.getNotBeforeTime();
+      long startMillis =
+          notBefore == null
+              ? Long.MIN_VALUE
+              : notBefore.toInstant().minusSeconds(MAX_CLOCK_SKEW_SECONDS).toEpochMilli();
+      return new Identity(claims.getClaims(), settings, startMillis, expiryMillis, signingKey);
     } catch (BadJOSEException | ParseException e) {
       throw createRefusal(String.valueOf(e.getMessage()));
     }

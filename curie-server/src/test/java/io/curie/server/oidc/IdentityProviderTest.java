@@ -133,8 +133,19 @@ final class IdentityProviderTest {
 
   /** The result is an {@link Identity} or an {@link ErrorCode}. */
   private CompletableFuture<Object> startVerification(String token) {
+    return startVerification(token, System.currentTimeMillis(), 0);
+  }
+
+  private CompletableFuture<Object> startVerification(
+      String token, long nowMillis, int lagSeconds) {
     var result = new CompletableFuture<Object>();
-    provider.verifyToken(token, token, result::complete, error -> result.complete(error.code()));
+    provider.verifyToken(
+        token,
+        token,
+        nowMillis,
+        nowMillis - SECONDS.toMillis(lagSeconds),
+        result::complete,
+        error -> result.complete(error.code()));
     return result;
   }
 
@@ -181,6 +192,32 @@ final class IdentityProviderTest {
     server.stop(0);
     provider = openProvider();
     assertThat(verifyTokenOf(firstKey)).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @ParameterizedTest(name = "ageSeconds={0}, lagSeconds={1}")
+  @CsvSource({
+    "-61,0,false",
+    "-59,0,true",
+    "659,0,true",
+    "660,0,false",
+    "1200,1200,true",
+    "0,1200,true"
+  })
+  void checksTheLifetimeByTheSitesClock(int ageSeconds, int lagSeconds, boolean isVerified)
+      throws Exception {
+    for (long offsetSeconds : new long[] {-86_400, 86_400}) {
+      long startSeconds = Instant.now().getEpochSecond() + offsetSeconds;
+      String claims = "\"nbf\": %d, \"exp\": %d".formatted(startSeconds, startSeconds + 600);
+      String token = signToken(firstKey, createHeader(firstKey), claims);
+      long nowMillis = SECONDS.toMillis(startSeconds + ageSeconds);
+
+      Object result = startVerification(token, nowMillis, lagSeconds).get(60, SECONDS);
+
+      assertThat(result).isInstanceOf(isVerified ? Identity.class : ErrorCode.class);
+      if (result instanceof Identity identity) {
+        assertThat(provider.isValid(identity, nowMillis)).isEqualTo(ageSeconds < 660);
+      }
+    }
   }
 
   @Test

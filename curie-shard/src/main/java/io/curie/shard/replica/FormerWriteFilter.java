@@ -23,9 +23,11 @@ final class FormerWriteFilter {
   boolean isFormer(StoredWrite stored) {
     RecordedWrite write = stored.write();
     // A delete and the drop can have the same time, but no record of the new table ends so early.
+    // A site of version 4 has received no write of a later version, whatever its time.
     if (scope.recreationMillis() > 0
         && write.timeMillis() <= scope.recreationMillis()
-        && write.removesRecord()) {
+        && write.removesRecord()
+        && write.mayBeVersion4()) {
       foundSequences =
           foundSequences
               .max(write.sequences())
