@@ -252,7 +252,7 @@ public final class IdentityProvider implements AutoCloseable {
             settings.audience(),
             new JWTClaimsSet.Builder().issuer(settings.issuer().toString()).build(),
             Sets.newHashSet("exp")) {
-          /** Disables the checks against the node's own clock. */
+          // Disables the checks against the node's own clock.
           @Override
           protected @Nullable Date currentTime() {
             return null;
