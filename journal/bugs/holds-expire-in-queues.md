@@ -7,4 +7,4 @@
 - **Result.** None of 832 multi-gets failed, but the longest took 7.8 s.
 - **Cost.** Other reads wait for the held ones. In a model whose iterations took a large part of the 400 ms, and whose multi-gets all held a key, more of them failed than before in four of seven settings, and fewer in one.
 - **Not fixed here.** Holds still expired on very slow nodes, which needed [another fix](changing-keys-starve-multi-get.md). The reads of one hold must also share an epoch, which is less likely if they take several iterations.
-- **Tests.** `MultiGetTest.holdsDoNotExpireBehindLargeReads`, `expiredHoldsInAHealthySiteAreReportedAsOverloaded` and `CongestionTest.heldReadDoesNotWaitBehindOtherReads`.
+- **Tests.** `MultiGetTest.holdsDoNotExpireBehindLargeReads`, `expiredHoldsInAHealthySiteCauseNoErrorButOverloaded` and `CongestionTest.heldReadDoesNotWaitBehindOtherReads`.

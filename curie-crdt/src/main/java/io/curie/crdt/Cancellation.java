@@ -133,7 +133,9 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     for (Run run : runs) {
       long cancelledSequence = terms.cancelledSequences().getOrDefault(run.id, 0L);
       for (Part part : run.parts) {
+        long rejoinId = Subtraction.computeRejoinId(run.dot, part.sequence() - part.distance() + 1);
         if (part.sequence() > cancelledSequence
+            && !terms.cancelledSequences().containsKey(rejoinId)
             && terms.containsIncrement(run.dot, part.sequence())) {
           amount = amount.add(part.amount());
           cancelledSequences.merge(run.id, part.sequence(), Math::max);

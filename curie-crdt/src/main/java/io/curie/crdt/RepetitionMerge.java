@@ -6,6 +6,7 @@ import io.curie.crdt.RemovedEntries.EntryId;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -85,8 +86,15 @@ final class RepetitionMerge {
         RepeatedEntries.selectValues(dropped, repetition.droppedDots()::contains).stream()
             .map(RepetitionMerge::getCommonKey)
             .collect(Collectors.toSet());
-    List<Entry> unmatched =
-        Entries.filter(candidates, entry -> !liveKeys.contains(getCommonKey(entry)));
+    List<Entry> unmatched = new ArrayList<>();
+    for (Entry entry : Entries.filter(candidates, each -> !liveKeys.contains(getCommonKey(each)))) {
+      Entry commonTotal = findCommonTotal(entry);
+      if (commonTotal == null) {
+        unmatched.add(entry);
+      } else {
+        addSubtraction(entry, commonTotal, before, newDot);
+      }
+    }
     Set<EntryId> removedIds =
         unmatched.stream()
             .filter(entry -> entry.getDot().sequence() == originalSequence)
@@ -144,7 +152,8 @@ final class RepetitionMerge {
             .orElse(-1);
     List<Entry> entries = new ArrayList<>();
     for (Entry entry : additions.values()) {
-      entries.add(entry.withStamp(new Stamp(newDot, 0)).withOrdinal(++ordinal));
+      long timestampMillis = entry.isTotal() ? entry.stamp().timestampMillis() : 0;
+      entries.add(entry.withStamp(new Stamp(newDot, timestampMillis)).withOrdinal(++ordinal));
     }
     return entries;
   }
@@ -238,6 +247,51 @@ final class RepetitionMerge {
         .findFirst()
         .map(floor -> createFloor(total, Counters.getAmount(floor), renamed.floors()))
         .orElse(null);
+  }
+
+  /**
+   * Returns the total that the dropped history still has in the run of {@code entry}, or null. A
+   * revert removes the repetition and leaves that total, so a floor would remove too much.
+   */
+  private @Nullable Entry findCommonTotal(Entry entry) {
+    if (!isContinuableTotal(entry) || !startsBeforeFork(entry)) {
+      return null;
+    }
+    return selectCounter(dropped, entry).stream()
+        .filter(RepeatedEntries::isContinuableTotal)
+        .filter(total -> BaseTerms.isSameDot(Counters.getRun(total), Counters.getRun(entry)))
+        .max(Comparator.comparingLong(Counters::getLastSequence))
+        .orElse(null);
+  }
+
+  /** Cancels the original increment in {@code total}, where it follows {@code commonTotal}. */
+  private void addSubtraction(Entry total, Entry commonTotal, List<Entry> joined, Dot newDot) {
+    boolean endsWithOriginal = total.getDot().sequence() == originalSequence;
+    if (!endsWithOriginal
+        && !(repetition.hasFingerprint(key, total, RepeatedEntries.INCREMENTED)
+            && mayIncludeOriginal(total))) {
+      return;
+    }
+    List<Entry> counter = Entries.removeOrphanFloors(selectCounter(joined, total));
+    if (counter.stream().noneMatch(each -> Counters.isSameRun(each, total))) {
+      return;
+    }
+    BigInteger increment = findRemovedIncrement(total);
+    long previousSequence = Counters.getLastSequence(commonTotal);
+    if (increment == null
+        || previousSequence > repetition.commonSequence()
+        || !(endsWithOriginal || continuesCommonRun(total))) {
+      isExact = false;
+      return;
+    }
+    var subtraction =
+        Subtraction.createForRejoin(Counters.getRun(total), previousSequence, increment);
+    List<Subtraction> existing = Subtraction.listEffective(counter);
+    isExact &= existing.stream().noneMatch(each -> each.isAmbiguousFor(subtraction));
+    if (existing.stream().noneMatch(each -> each.id() == subtraction.id())) {
+      var stamp = new Stamp(newDot, commonTotal.stamp().timestampMillis());
+      addEntry(subtraction.toEntry(total.copyPrefix(total.pathLength()), stamp));
+    }
   }
 
   /** Adds floors for the removed increments that later ones have joined in a total. */

@@ -50,6 +50,55 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
         .asLong();
   }
 
+  /**
+   * Returns the subtraction with which a rejoin cancels the increment of {@code amount} that
+   * follows {@code previousSequence} in {@code run}. A rejoin does not know that increment's job,
+   * and may not know its sequence, so the part has the lowest possible one.
+   */
+  static Subtraction createForRejoin(Dot run, long previousSequence, BigInteger amount) {
+    long sequence = previousSequence + 1;
+    return new Subtraction(
+        computeRejoinId(run, sequence),
+        run,
+        sequence,
+        List.of(new Part(sequence, 0, amount.negate())));
+  }
+
+  /** Returns the id of a rejoin's subtraction whose part has {@code sequence}. */
+  static long computeRejoinId(Dot run, long sequence) {
+    return Summary.hashId(Actor.getSite(run.actor()), run.sequence(), 0)
+        ^ Summary.mixBits(sequence);
+  }
+
+  private boolean isFromRejoin() {
+    return id == computeRejoinId(run, firstSequence);
+  }
+
+  /**
+   * Returns whether this is a revert's, and cancels the same increment as a rejoin's {@code other}.
+   */
+  private boolean supersedes(Subtraction other) {
+    return !isFromRejoin()
+        && appliesTo(other.run)
+        && parts.stream()
+            .anyMatch(
+                part ->
+                    part.sequence - part.distance < other.firstSequence
+                        && other.firstSequence <= part.sequence);
+  }
+
+  /**
+   * Returns whether {@link #supersedes} may be wrong about {@code other}, because a part has
+   * several increments or no distance.
+   */
+  boolean isAmbiguousFor(Subtraction other) {
+    return !isFromRejoin()
+        && appliesTo(other.run)
+        && other.firstSequence <= getLastSequence()
+        && (parts.getFirst().sequence != firstSequence
+            || parts.stream().anyMatch(part -> part.distance == 0));
+  }
+
   /** Decodes an entry that {@link Counters#isSubtraction}. */
   static Subtraction of(Entry entry) {
     ByteReader reader = readKeyAfterDot(entry);
@@ -147,7 +196,12 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
     for (Entry entry : Entries.filter(entries, Counters::isSubtraction)) {
       entriesById.merge(of(entry).id, entry, BinaryOperator.maxBy(BY_VERSION));
     }
-    return entriesById.values().stream().map(Subtraction::of).toList();
+    List<Subtraction> latest = entriesById.values().stream().map(Subtraction::of).toList();
+    return latest.stream()
+        .filter(
+            each ->
+                !each.isFromRejoin() || latest.stream().noneMatch(other -> other.supersedes(each)))
+        .toList();
   }
 
   /**

@@ -51,6 +51,9 @@ final class AsOfTest {
     sites.runSeconds(10);
     assertThat(queryOpenCases().keys()).isEmpty();
     assertThat(queryOpenCases().asOfMillis().get("site1")).isLessThan(writeMillis);
+    // The open predecessor alone holds that time back, but not the one that lag_ms shows.
+    assertThat(new SiteOperator(sites, 0).getStatus("peers", 0, "lag_ms").asLong())
+        .isGreaterThan(getWallMillis() - writeMillis - 1000);
 
     sites.heal();
     sites.runSeconds(10);

@@ -3,11 +3,14 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.Attribution;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertJob;
+import io.curie.protocol.RevertPage;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.rpc.RequestMessage;
@@ -29,6 +32,8 @@ final class RolledBackBatchTest extends RejoinTestBase {
     BOTH_SALVAGED_ORIGINAL_LAST,
     REPETITION_IN_CLUSTER
   }
+
+  private static final String JOB = "recount";
 
   private final BatchScript script = new BatchScript(sites, 4);
   private final List<RecordKey> inexactKeys = new ArrayList<>();
@@ -151,6 +156,99 @@ final class RolledBackBatchTest extends RejoinTestBase {
         key -> sites.update(2, key, Update.builder().unset("count")));
 
     assertThat(script.readCounts(0)).containsOnly(10L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void revertedBatchLeavesTheEarlierIncrements(Sources sources) {
+    rejoinRevertedBatch(sources, _ -> {});
+
+    assertThat(script.readCounts(0)).containsOnly(100L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void revertedBatchLeavesTheIncrementsAroundIt(Sources sources) {
+    rejoinRevertedBatch(sources, key -> increment(2, key, 10));
+    assertThat(script.readCounts(0)).containsOnly(110L);
+
+    revertJob(0);
+    sites.awaitConvergence();
+    assertThat(script.readCounts(0)).containsOnly(110L);
+
+    script.keys.forEach(key -> sites.update(0, key, Update.builder().unset("count")));
+    assertThat(sites.awaitConvergence().values())
+        .noneMatch(body -> body.fields().get("count") != null);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void batchThatBothHistoriesRevertIsSubtractedOnce(Sources sources) {
+    rejoinRevertedBatch(sources, _ -> revertJob(2));
+
+    assertThat(script.readCounts(0)).containsOnly(100L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatedRevertKeepsAFormThatFollowedTheRejoin(Sources sources) {
+    rejoinRevertedBatch(sources, _ -> {});
+    script.keys.forEach(this::saveForm);
+
+    revertJob(2);
+
+    sites.awaitConvergence();
+    assertThat(script.readCounts(0)).containsOnly(500L);
+  }
+
+  /** The revert subtracts 1 from the two forms that precede it. */
+  @ParameterizedTest
+  @EnumSource
+  void formsAroundTheRevertCountTheBatchOnce(Sources sources) {
+    rejoinBatchOfJob(
+        sources,
+        key -> increment(2, key, 10),
+        key -> {
+          saveForm(key);
+          if (key.equals(script.keys.get(1))) {
+            revertJob(2);
+          }
+        });
+
+    assertThat(script.readCounts(0)).containsExactly(509L, 509L, 510L, 510L);
+  }
+
+  private void saveForm(String key) {
+    sites.update(
+        2, key, Update.builder().form(Map.of("count", 500)).context(readRecord(key).context()));
+  }
+
+  private void rejoinRevertedBatch(Sources sources, Consumer<String> originalEdit) {
+    rejoinBatchOfJob(sources, originalEdit, _ -> revertJob(2));
+  }
+
+  /** The batch adds 1 to counters of 100. */
+  private void rejoinBatchOfJob(
+      Sources sources, Consumer<String> originalEdit, Consumer<String> restoredEdit) {
+    sites.call(2, new Request.PutTable(Schema.TABLE, null, null, 30));
+    script.keys.forEach(key -> increment(2, key, 100));
+    rejoinBothHistories(
+        sources,
+        new Attribution(null, JOB).applyTo(script.createIncrements(null)),
+        /* isBusy= */ true,
+        originalEdit,
+        restoredEdit);
+    sites.runSeconds(10);
+  }
+
+  private void revertJob(int site) {
+    byte[] cursor = null;
+    do {
+      var request = new RevertJob(Schema.TABLE, JOB, false, null, 100, cursor);
+      Response response = sites.call(site, request);
+      assertThat(response).isInstanceOf(RevertPage.class);
+      cursor = ((RevertPage) response).cursor();
+    } while (cursor != null);
   }
 
   @ParameterizedTest
@@ -307,13 +405,22 @@ final class RolledBackBatchTest extends RejoinTestBase {
       boolean isBusy,
       Consumer<String> originalEdit,
       Consumer<String> restoredEdit) {
+    Request batch =
+        BatchScript.createBatch(
+            null, script.keys.stream().map(key -> BatchScript.createUpdate(key, update)).toList());
+    rejoinBothHistories(sources, batch, isBusy, originalEdit, restoredEdit);
+  }
+
+  private void rejoinBothHistories(
+      Sources sources,
+      Request batch,
+      boolean isBusy,
+      Consumer<String> originalEdit,
+      Consumer<String> restoredEdit) {
     sites.awaitQuiescence();
     sites.isolate(0);
     SimulatedNode home = script.getLeader(2, script.keys.getFirst());
-    home.submit(
-        BatchScript.createBatch(
-            null, script.keys.stream().map(key -> BatchScript.createUpdate(key, update)).toList()),
-        _ -> {});
+    home.submit(batch, _ -> {});
     script.runUntilPartlyCommitted(2, home.getId());
     var image = cluster.copySite(2);
     for (int index = 0; isBusy && index < 40; index++) {
