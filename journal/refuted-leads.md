@@ -30,6 +30,7 @@ These suspicions were examined, and are no bugs.
 - `restore-table` refuses its source's name after a drop and a new creation with a clear error and no change, and the copy can precede the history and the indexes.
 - `backup.check` [cannot be atomic](unchecked-restores.md#limits) with a retirement in a cut-off site, and the heal then reports `rolled_back` or `diverged` and loses no write.
 - `DetachedWrites` counts one dot for each lost entry, which affects only estimates, and the manual says that those may keep a removed value or decide a condition differently.
+- An epoch beyond the memory is [merged from the disks](bugs/oversized-epoch-lost-with-origin.md) with three nodes or four shards too: real sites showed all 80 of 80 writes once the origin had sent its whole stream, and a catch-up can start before that (`LargeAdmissionTest.retirementWaitsForSeveralStagedEpochsBeyondTheMemory`).
 - An erasure stays `purging` after a salvage and a wipe until the rejoin or a retirement, as the [manual](../docs/erasure.md) says.
 
 ## Paged queries

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Prepares the counters of a salvaged record whose runs a {@link Fork} alone cannot rename. */
 public final class ForkedRuns {
@@ -36,6 +35,42 @@ public final class ForkedRuns {
     private Entry moveEntry(Entry entry) {
       var run = new Dot(base.getDot().actor(), nextSequence);
       return Counters.moveToRun(entry, run, Counters.getAmount(base), entry.stamp());
+    }
+  }
+
+  /** A result of {@link #undoRejoins}. */
+  public static final class Translation {
+    private CrdtRecord record;
+    private final List<Entry> omittedEntries = new ArrayList<>();
+
+    private Translation(CrdtRecord record) {
+      this.record = record;
+    }
+
+    public CrdtRecord getRecord() {
+      return record;
+    }
+
+    /** Returns false if the record lacks a counter whose split run could not be joined again. */
+    public boolean isExact() {
+      return omittedEntries.isEmpty();
+    }
+
+    /**
+     * Returns {@code diff} such that its join keeps the omitted counters of {@code existing},
+     * except those that the translated record had removed.
+     */
+    public RecordDiff retainOmittedCounters(RecordDiff diff, CrdtRecord existing) {
+      List<Entry> totals = Entries.filter(omittedEntries, Entry::isTotal);
+      return diff.retainEntries(
+          Entries.filter(
+              existing.listStoredEntries(),
+              entry -> totals.stream().anyMatch(total -> isSameCounter(entry, total))));
+    }
+
+    /** Returns whether the record is absent only because its counters were omitted. */
+    public boolean omitsAllFields() {
+      return !record.isPresent() && omittedEntries.stream().anyMatch(Entry::isTotal);
     }
   }
 
@@ -179,34 +214,41 @@ public final class ForkedRuns {
 
   /**
    * Returns {@code record} as it would be if the writes that {@code rejoins} renamed had been
-   * replicated instead, or null if a run that they split cannot be joined again.
+   * replicated instead. It omits each counter with a split run that cannot be joined again.
    *
    * @param prunedFloors by run id, the floors that the record's copy has pruned
    */
-  public static @Nullable CrdtRecord undoRejoins(
+  public static Translation undoRejoins(
       List<Fork> rejoins, CrdtRecord record, Map<Long, PrunedFloor> prunedFloors) {
-    CrdtRecord result = record;
-    for (int count = 1; count <= rejoins.size() && result != null; count++) {
-      result = undoLastRejoin(rejoins.subList(0, count), result, prunedFloors);
+    var result = new Translation(record);
+    for (int count = 1; count <= rejoins.size(); count++) {
+      result.record =
+          undoLastRejoin(
+              rejoins.subList(0, count), result.record, prunedFloors, result.omittedEntries);
     }
     return result;
   }
 
-  private static @Nullable CrdtRecord undoLastRejoin(
-      List<Fork> rejoins, CrdtRecord record, Map<Long, PrunedFloor> prunedFloors) {
+  private static CrdtRecord undoLastRejoin(
+      List<Fork> rejoins,
+      CrdtRecord record,
+      Map<Long, PrunedFloor> prunedFloors,
+      List<Entry> omittedEntries) {
     Fork rejoin = rejoins.getLast();
     List<Entry> entries = new ArrayList<>(record.listStoredEntries());
     for (Entry entry : record.listStoredEntries()) {
-      if (entry.getKind() == EntryKey.COUNTER
-          && Counters.includesFloors(entry)
-          && Counters.listIncludedFloors(entry).stream()
-              .anyMatch(floor -> isSplitOff(rejoin, floor))) {
-        return null;
-      }
-      if (isSplitOff(rejoin, entry)
-          && entries.contains(entry)
-          && (mayReferToRuns(entries, entry) || !joinRun(rejoins, entry, entries, prunedFloors))) {
-        return null;
+      boolean includesSplitRun =
+          entry.getKind() == EntryKey.COUNTER
+              && Counters.includesFloors(entry)
+              && Counters.listIncludedFloors(entry).stream()
+                  .anyMatch(floor -> isSplitOff(rejoin, floor));
+      if (includesSplitRun
+          || (isSplitOff(rejoin, entry)
+              && entries.contains(entry)
+              && (mayReferToRuns(entries, entry)
+                  || !joinRun(rejoins, entry, entries, prunedFloors)))) {
+        entries.stream().filter(each -> isSameCounter(each, entry)).forEach(omittedEntries::add);
+        entries.removeIf(each -> isSameCounter(each, entry));
       }
     }
     entries.sort(null);

@@ -73,6 +73,14 @@ public final class RecordDiff {
     return entries instanceof Fragment fragment && !fragment.hasDotIn(seen);
   }
 
+  /** Returns a diff whose join also keeps the receiver's {@code entries}. */
+  RecordDiff retainEntries(List<Entry> entries) {
+    SortedMap<Dot, BitSet> ordinals = new TreeMap<>();
+    oldOrdinals.forEach((dot, bits) -> ordinals.put(dot, (BitSet) bits.clone()));
+    entries.forEach(entry -> addId(ordinals, entry));
+    return new RecordDiff(frontier, newEntries, ordinals);
+  }
+
   List<Entry> getNewEntries() {
     return newEntries;
   }

@@ -2,12 +2,15 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.multiraft.GroupMessage;
 import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
@@ -145,15 +148,62 @@ final class LargeAdmissionTest {
     assertThat(sites.scan(0).size()).isEqualTo(101);
   }
 
+  @ParameterizedTest(name = "nodeCount={0} shardCount={1}")
+  @CsvSource({"3, 1", "1, 4"})
+  void retirementWaitsForSeveralStagedEpochsBeyondTheMemory(int nodeCount, int shardCount) {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, nodeCount, 4, shardCount, SMALL_HEAP));
+    for (int index = 0; index < 3; index++) {
+      stageOversizedEpoch(sites, "epoch" + index + "-");
+    }
+    assertThat(sites.scan(0).size()).isLessThan(100);
+    var admin = new AdminCalls(sites.cluster);
+
+    sites.cluster.wipeSite(1);
+    Object actors = admin.call(0, "site.describe", Map.of("name", "site1")).get("actors");
+    admin.call(0, "site.retire", Map.of("name", "site1", "actors", actors));
+    sites.runSeconds(30);
+
+    assertThat(sites.scan(0).size()).isEqualTo(300);
+  }
+
+  @Test
+  void rejoinOfAnOlderSalvageWaitsForAStagedEpochBeyondTheMemory() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 1, 1, SMALL_HEAP));
+    stageOversizedEpoch(sites);
+    var admin = new AdminCalls(sites.cluster);
+
+    sites.cluster.wipeSite(1);
+    Value actors = admin.call(0, "site.describe", Map.of("name", "site1")).get("actors");
+    admin.call(
+        0,
+        "site.fence",
+        Map.of(
+            "cluster",
+            sites.cluster.getConfig().getFingerprint(),
+            "actor",
+            actors.asList().getFirst(),
+            "vector",
+            AdminArguments.encode(VersionVector.EMPTY::encode),
+            "format_version",
+            5));
+    sites.runSeconds(30);
+
+    assertThat(sites.scan(0).size()).isEqualTo(100);
+  }
+
   /** Leaves 100 writes of site 1 in one epoch, which site 0 has received but cannot catch up. */
   private static void stageOversizedEpoch(ScriptedCluster sites) {
+    stageOversizedEpoch(sites, "case-");
+  }
+
+  private static void stageOversizedEpoch(ScriptedCluster sites, String keyPrefix) {
     SimulatedNetwork network = sites.cluster.getNetwork();
     network.addFault(new LinkFault((_, _) -> true, CatchUpMessage.class, 1, 0, 0, 0));
     Runnable resumeEpochs =
         network.addFault(
             new LinkFault((from, _) -> from.site() == 1, CoordinatorMessage.class, 1, 0, 0, 0));
     for (int index = 0; index < 100; index++) {
-      sites.update(1, "case-" + index, Update.builder().set("note", "x".repeat(10_000)));
+      sites.update(1, keyPrefix + index, Update.builder().set("note", "x".repeat(10_000)));
     }
     resumeEpochs.run();
     sites.runSeconds(5);

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
+import io.curie.crdt.RecordKey;
 import io.curie.partition.state.PartitionMetadata;
 import io.curie.records.KeyedRecord;
 import io.curie.server.PrivateFiles;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * ID/partition-N.zst   zstd((int(length) rows)* int(0)), with rows from Row.encodeAll
  * ID/manifest.sha256
  * ID/manifest.json     written last
+ * ID/inexact-keys.json the keys that its rejoins could not merge exactly, if any
  * </pre>
  */
 public record BackupDirectory(Path root) {
@@ -49,6 +51,9 @@ public record BackupDirectory(Path root) {
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
   private static final String MANIFEST = "manifest.json";
   private static final String MANIFEST_CHECKSUM = "manifest.sha256";
+  private static final String INEXACT_KEYS = "inexact-keys.json";
+
+  private record StoredKey(String table, String key) {}
 
   /** Returns the ids of the complete backups, oldest first. */
   public List<String> listIds() throws IOException {
@@ -268,6 +273,23 @@ public record BackupDirectory(Path root) {
     PrivateFiles.write(
         directory.resolve(MANIFEST_CHECKSUM), Hashing.sha256().hashString(text, UTF_8) + "\n");
     PrivateFiles.write(directory.resolve(MANIFEST), text);
+  }
+
+  /** Returns the keys that the rejoins of the backup {@code id} could not merge exactly. */
+  List<RecordKey> readInexactKeys(String id) throws IOException {
+    Path file = root.resolve(id).resolve(INEXACT_KEYS);
+    return Files.notExists(file)
+        ? List.of()
+        : Stream.of(Json.readFile(file, StoredKey[].class))
+            .map(stored -> RecordKey.of(stored.table(), stored.key()))
+            .toList();
+  }
+
+  /** Durably replaces the result of {@link #readInexactKeys}. */
+  void writeInexactKeys(String id, Set<RecordKey> keys) throws IOException {
+    Json.writeFile(
+        root.resolve(id).resolve(INEXACT_KEYS),
+        keys.stream().map(key -> new StoredKey(key.getTable(), key.getKey())).toList());
   }
 
   static String computeSha256(Path file) throws IOException {

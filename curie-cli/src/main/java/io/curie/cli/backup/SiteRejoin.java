@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -116,6 +117,9 @@ public final class SiteRejoin {
   }
 
   private long mergeSalvages(List<Manifest> fenced, Consumer<String> progress) throws IOException {
+    for (Manifest salvage : fenced) {
+      incompleteKeys.addAll(directory.readInexactKeys(salvage.id()));
+    }
     // A merge may fail, and must not make an erased record readable.
     List<RecordKey> undeclaredKeys = eraseInKnownTables(erasedKeys);
     // A salvage that holds the rejoin of another has already given that one's writes their dots.
@@ -348,6 +352,7 @@ public final class SiteRejoin {
                       BackupDirectory.THREAD_COUNT,
                       partition ->
                           pushPartition(
+                              salvage.id(),
                               restoreId,
                               partition,
                               histories.get(partition),
@@ -480,6 +485,7 @@ public final class SiteRejoin {
 
   /** {@code history} is null if the salvage lacks {@code partition}. */
   private void pushPartition(
+      String salvageId,
       long restoreId,
       int partition,
       @Nullable SalvagedHistory history,
@@ -493,7 +499,7 @@ public final class SiteRejoin {
             /* isFullSync= */ false,
             history == null ? HistoryCoverage.NONE : history.getCoverage());
     if (history != null) {
-      incompleteKeys.addAll(
+      List<RecordKey> inexactKeys =
           history.writeRows(
               records,
               row -> {
@@ -502,9 +508,21 @@ public final class SiteRejoin {
                   changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
                   restore.sendChunk(chunks.add(row));
                 }
-              }));
+              });
+      // The last chunk can commit the merge, after which a repetition cannot compute these keys.
+      if (!inexactKeys.isEmpty()) {
+        saveInexactKeys(salvageId, inexactKeys);
+      }
     }
     restore.sendChunk(chunks.finish());
+  }
+
+  private synchronized void saveInexactKeys(String salvageId, List<RecordKey> keys)
+      throws IOException {
+    Set<RecordKey> savedKeys = new TreeSet<>(directory.readInexactKeys(salvageId));
+    savedKeys.addAll(keys);
+    directory.writeInexactKeys(salvageId, savedKeys);
+    incompleteKeys.addAll(keys);
   }
 
   private void forEachKey(

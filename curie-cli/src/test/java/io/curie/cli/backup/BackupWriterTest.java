@@ -411,6 +411,31 @@ final class BackupWriterTest {
   }
 
   @Test
+  void everyRepetitionListsTheInexactKeysOfAnInterruptedRejoin(@TempDir Path root)
+      throws IOException {
+    Map<String, Object> response = createSiteResponse(createCounterPage(/* sequence= */ 200));
+    response.put("source_nodes", List.of(0));
+    response.put("committed_sequences", List.of(Long.MAX_VALUE));
+    response.put("fenced_actors", List.of(2));
+    // The first run fails right after its last chunk.
+    onChunk = () -> response.putAll(Map.of("state", "aborted", "id", 1));
+    ApiClient node = startNode(response);
+    var directory = new BackupDirectory(root);
+    BackupWriter.createSalvages(List.of(node), directory, _ -> {});
+    response.putAll(createSiteResponse(createCounterPage(/* sequence= */ 1)));
+    assertThatIOException()
+        .isThrownBy(() -> new SiteRejoin(node, directory, /* isForced= */ true).run(_ -> {}))
+        .withMessageContaining("aborted");
+    response.putAll(createSiteResponse(createCounterPage(/* sequence= */ 200)));
+
+    for (int repetition = 0; repetition < 2; repetition++) {
+      var rejoin = new SiteRejoin(node, directory, /* isForced= */ false);
+      assertThat(rejoin.run(_ -> {})).isZero();
+      assertThat(rejoin.getIncompleteKeys()).containsExactly(RecordKey.of("cases", "counted"));
+    }
+  }
+
+  @Test
   void rejoinWaitsBeyondItsTimeoutUntilTheSiteChecksTokens(@TempDir Path root) throws IOException {
     SiteRejoin rejoin = createRejoin(root);
     checksTokens.set(false);

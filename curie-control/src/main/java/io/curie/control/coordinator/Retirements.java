@@ -186,6 +186,7 @@ final class Retirements {
     List<Integer> actors = List.of((int) arguments.getLong("actor", 0, Integer.MAX_VALUE));
     VersionVector causes = arguments.decode("vector", VersionVector::decode);
     checkStopped(actors);
+    checkAdmitted(actors);
     adopt(new EndedActors(actors, List.of()));
     // A restored cluster has forgotten its fences, but the salvage may hold writes of those actors.
     adopt(new EndedActors(Actor.listRejoinedActors(state.getEpoch().vector()), List.of()));

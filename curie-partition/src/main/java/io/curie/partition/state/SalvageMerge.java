@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +140,10 @@ public record SalvageMerge(
   <E extends Exception> void writeHistoryRows(RecordSource<E> records, RowSink<E> sink) throws E {
     records.forEachKey(
         (key, salvaged, existing) -> {
-          Row row = HistoryRows.isRowKey(key) ? createRow(key, salvaged, existing).row() : null;
+          Row row =
+              HistoryRows.isRowKey(key)
+                  ? createRow(key, salvaged, existing, /* translation= */ null).row()
+                  : null;
           if (row != null) {
             sink.addRow(row);
           }
@@ -173,13 +175,17 @@ public record SalvageMerge(
       return List.of();
     }
     Set<RecordKey> inexactKeys = new TreeSet<>();
-    RecordSource<E> records = splitDroppedRuns(undoRejoins(source, inexactKeys::add));
+    Map<RecordKey, ForkedRuns.Translation> inexactTranslations = new HashMap<>();
+    RecordSource<E> records = splitDroppedRuns(undoRejoins(source, inexactTranslations));
     List<PrunedFloor> bases = new ArrayList<>();
     records.forEachKey(
         (key, salvaged, existing) -> {
           bases.addAll(Fork.listRemovedBases(forks, salvaged, existing, current.getPrunedFloors()));
           // These replace the salvage's archive, which has other names and amounts.
-          Row row = undoneRejoins.isEmpty() ? null : createRow(key, salvaged, existing).row();
+          Row row =
+              undoneRejoins.isEmpty()
+                  ? null
+                  : createRow(key, salvaged, existing, inexactTranslations.get(key)).row();
           if (row != null) {
             CrdtRecord joined =
                 existing.join(current.getSequences(), row.diff(), salvagedSequences);
@@ -193,7 +199,7 @@ public record SalvageMerge(
           while (!archiveRows.isEmpty() && archiveRows.getFirst().key().compareTo(key) < 0) {
             sink.addRow(archiveRows.removeFirst());
           }
-          MergedRow merged = createRow(key, salvaged, existing);
+          MergedRow merged = createRow(key, salvaged, existing, inexactTranslations.get(key));
           if (dropsIncrements(salvaged, existing)
               || dependsOnUnknownFork(key, salvaged, existing)
               || !merged.isExact()) {
@@ -209,21 +215,26 @@ public record SalvageMerge(
     return List.copyOf(inexactKeys);
   }
 
-  /** Omits the records that cannot be translated, and gives their keys to {@code onOmitted}. */
+  /**
+   * Translates each record, and adds those with an inexact counter to {@code inexactTranslations}.
+   */
   private <E extends Exception> RecordSource<E> undoRejoins(
-      RecordSource<E> records, Consumer<RecordKey> onOmitted) {
+      RecordSource<E> records, Map<RecordKey, ForkedRuns.Translation> inexactTranslations) {
     if (undoneRejoins.isEmpty()) {
       return records;
     }
     return visitor ->
         records.forEachKey(
             (key, salvaged, existing) -> {
-              CrdtRecord translated =
+              ForkedRuns.Translation translation =
                   ForkedRuns.undoRejoins(undoneRejoins, salvaged, salvagedFloors);
-              if (translated == null || needsArchivedAmount(existing)) {
-                onOmitted.accept(key);
-              } else if (!FloorArchive.RECORDS.contains(key)) {
-                visitor.visit(key, translated, existing);
+              if (!salvaged.isErased()
+                  && !existing.isErased()
+                  && (!translation.isExact() || needsArchivedAmount(existing))) {
+                inexactTranslations.put(key, translation);
+              }
+              if (!FloorArchive.RECORDS.contains(key)) {
+                visitor.visit(key, translation.getRecord(), existing);
               }
             });
   }
@@ -293,7 +304,12 @@ public record SalvageMerge(
     return rows;
   }
 
-  private MergedRow createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+  /** {@code translation} is null unless that of {@code salvaged} is inexact. */
+  private MergedRow createRow(
+      RecordKey key,
+      CrdtRecord salvaged,
+      CrdtRecord existing,
+      ForkedRuns.@Nullable Translation translation) {
     SalvageActor target =
         BranchHistory.RECORDS.contains(key) ? salvageActors.get(BranchHistory.getActor(key)) : null;
     if (target != null) {
@@ -303,7 +319,7 @@ public record SalvageMerge(
     if (SalvagedRemovals.RECORDS.contains(key)
         || (FloorArchive.RECORDS.contains(key) && salvaged.isEmpty())
         || isObsolete(salvaged)) {
-      return new MergedRow(null, true);
+      return new MergedRow(null, translation == null);
     }
     CrdtRecord kept = salvaged;
     if (droppedFromSalvage != null) {
@@ -314,7 +330,7 @@ public record SalvageMerge(
       // Such a row never changes, and a salvage that lacks it has not removed it.
       return new MergedRow(existing.isEmpty() && !kept.isEmpty() ? new Row(key, diff) : null, true);
     }
-    boolean isExact = true;
+    boolean isExact = translation == null;
     for (Dot fork : retryForks) {
       if (existing.getFrontier().get(fork.actor()) > fork.sequence()
           && hasNewWrite(kept, Actor.getSite(fork.actor()))) {
@@ -323,7 +339,8 @@ public record SalvageMerge(
       }
     }
     Dot newDot = findAnyNewDot();
-    if (newDot != null) {
+    // A record that only lacks its counters must not be taken for a deleted one.
+    if (newDot != null && (translation == null || !translation.omitsAllFields())) {
       Set<Long> renamedRunIds =
           undoneRejoins.isEmpty()
               ? Set.of()
@@ -341,6 +358,9 @@ public record SalvageMerge(
     }
     if (replacedSuffix != null) {
       diff = replacedSuffix.revert(diff, existing);
+    }
+    if (translation != null) {
+      diff = translation.retainOmittedCounters(diff, existing);
     }
     CrdtRecord joined = existing.join(current.getSequences(), diff, salvagedSequences);
     if (droppedFromCluster != null) {

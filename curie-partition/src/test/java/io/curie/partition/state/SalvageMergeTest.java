@@ -9,6 +9,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
+import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordBuffer;
 import io.curie.crdt.RecordDiff;
@@ -267,20 +268,69 @@ final class SalvageMergeTest {
         }
       }
       PartitionCopy cluster = clusters.getFirst();
+      boolean isListed = false;
 
       for (PartitionCopy salvage : List.of(clusters.getLast(), clusters.getLast(), lost)) {
-        if (!cluster.rejoin(salvage, Long.MAX_VALUE).isEmpty()) {
-          listedCount++;
-          break;
-        }
+        isListed |= !cluster.rejoin(salvage, Long.MAX_VALUE).isEmpty();
         twins.getFirst().join(salvage.equals(lost) ? lost : twins.getLast());
 
-        assertThat(cluster.read(SHARED_KEY).fields())
+        var actual = cluster.read(SHARED_KEY).fields();
+        var expected = twins.getFirst().read(SHARED_KEY).fields();
+        // Only the counter of a listed record may differ.
+        assertThat(isListed ? actual.get("steps") : actual)
             .as("seed=%d", seed)
-            .isEqualTo(twins.getFirst().read(SHARED_KEY).fields());
+            .isEqualTo(isListed ? expected.get("steps") : expected);
       }
+      listedCount += isListed ? 1 : 0;
     }
     assertThat(listedCount).isLessThan(hasForms ? 300 : 1);
+  }
+
+  @ParameterizedTest(name = "isErased={0}")
+  @ValueSource(booleans = {false, true})
+  void removalIsMergedWithoutTheAmountOfAContinuedRun(boolean isErased) {
+    var lost = new PartitionCopy();
+    var later = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    lost.startBranch(SALVAGED_ACTOR, 1);
+    later.join(lost);
+    lost.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", 1));
+    later.rejoin(lost, Long.MAX_VALUE);
+    lost.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 2));
+    later.startBranch(SECOND_DEAD_ACTOR, 2);
+    later.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().unset("name").unset("count"));
+    later.archiveFloors(Actor.getSalvageActor(SALVAGED_ACTOR));
+    if (isErased) {
+      later.write(SECOND_DEAD_ACTOR, SHARED_KEY, new Mutation.Erase());
+    }
+    cluster.rejoin(lost, Long.MAX_VALUE);
+
+    assertThat(cluster.rejoin(later, Long.MAX_VALUE).contains(SHARED_KEY)).isEqualTo(!isErased);
+    assertThat(cluster.getRecord(SHARED_KEY).isErased()).isEqualTo(isErased);
+    if (!isErased) {
+      assertThat(cluster.read(SHARED_KEY).fields().asMap()).containsOnlyKeys("count");
+    }
+  }
+
+  @Test
+  void untranslatableCounterKeepsItsValueAndTheOtherFieldsAreMerged() {
+    var lost = new PartitionCopy();
+    var later = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    lost.startBranch(SALVAGED_ACTOR, 1);
+    lost.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", 2));
+    later.join(lost);
+    lost.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 64));
+    later.startBranch(SECOND_DEAD_ACTOR, 2);
+    later.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().unset("name").unset("count"));
+    later.rejoin(lost, Long.MAX_VALUE);
+    later.archiveFloors(SALVAGED_ACTOR);
+    later.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().set("lab", "B").increment("visits", 3));
+    cluster.rejoin(lost, Long.MAX_VALUE);
+
+    assertThat(cluster.rejoin(later, Long.MAX_VALUE)).containsExactly(SHARED_KEY);
+    assertThat(cluster.read(SHARED_KEY).fields())
+        .isEqualTo(Value.from(Map.of("count", 66, "lab", "B", "visits", 3)));
   }
 
   @Test
@@ -549,6 +599,13 @@ final class SalvageMergeTest {
           RecordedWrite.convertToRow(entry, new RecordBuffer()));
       sequences = sequences.with(actor, entry.getDot().sequence());
       return delta;
+    }
+
+    void archiveFloors(int owner) {
+      CrdtRecord record = getRecord(SHARED_KEY);
+      Mutation save = FloorArchive.RECORDS.createMutation(PrunedFloor.listOrphans(record, owner));
+      write(SECOND_DEAD_ACTOR, FloorArchive.RECORDS.findKey("0", 0, 1), save);
+      records.put(SHARED_KEY, record.pruneFloors((_, _) -> true));
     }
 
     void join(PartitionCopy source) {
