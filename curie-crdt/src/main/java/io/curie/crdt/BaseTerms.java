@@ -22,23 +22,35 @@ import org.jspecify.annotations.Nullable;
  * terms = list(dot(run) point(lower) point(upper)) list(dot bytes(amount))
  *         list(long(id of a subtraction) varint(sequence)) varint(job id)
  *         nullable(dot list(bytes(key) bytes(value) dot varint(timestamp)))
+ *         [list({@link RestoredAmount})]
  * </pre>
  *
  * @param cancelledSequences by {@link Subtraction#id}, the sequence up to which the number already
  *     lacks the job's increments
  * @param jobId 0 unless the base is one of the {@link JobBases}, or the assignment stands for one
  * @param fallback null unless an assignment stands for a job's base
+ * @param restoredAmounts empty unless a revert has restored increments beside a retraction
  */
 record BaseTerms(
     List<Span> spans,
     List<SingleWrite> singleWrites,
     Map<Long, Long> cancelledSequences,
     long jobId,
-    @Nullable Fallback fallback) {
+    @Nullable Fallback fallback,
+    List<RestoredAmount> restoredAmounts) {
   static final BaseTerms EMPTY = new BaseTerms(List.of(), List.of(), Map.of());
 
   BaseTerms(List<Span> spans, List<SingleWrite> singleWrites, Map<Long, Long> cancelledSequences) {
     this(spans, singleWrites, cancelledSequences, 0, null);
+  }
+
+  BaseTerms(
+      List<Span> spans,
+      List<SingleWrite> singleWrites,
+      Map<Long, Long> cancelledSequences,
+      long jobId,
+      @Nullable Fallback fallback) {
+    this(spans, singleWrites, cancelledSequences, jobId, fallback, List.of());
   }
 
   /** The increments of {@code run} after {@code lower} and up to {@code upper}. */
@@ -122,7 +134,12 @@ record BaseTerms(
   }
 
   BaseTerms withJob(long newJobId, @Nullable Fallback newFallback) {
-    return new BaseTerms(spans, singleWrites, cancelledSequences, newJobId, newFallback);
+    return new BaseTerms(
+        spans, singleWrites, cancelledSequences, newJobId, newFallback, restoredAmounts);
+  }
+
+  BaseTerms withRestoredAmounts(List<RestoredAmount> amounts) {
+    return new BaseTerms(spans, singleWrites, cancelledSequences, jobId, fallback, amounts);
   }
 
   /** Returns the union of {@code unsorted} as disjoint spans. */
@@ -178,7 +195,8 @@ record BaseTerms(
         renamed.add(new Span(run, span.lower, span.upper));
       }
     }
-    return new BaseTerms(renamed, singleWrites, cancelledSequences, jobId, fallback);
+    return new BaseTerms(
+        renamed, singleWrites, cancelledSequences, jobId, fallback, restoredAmounts);
   }
 
   /** Decodes an entry that {@link Counters#hasTerms}. */
@@ -201,7 +219,8 @@ record BaseTerms(
         cancelledSequences,
         reader.readVarLong(),
         reader.readNullable(
-            input -> new Fallback(DotCodec.decode(input), input.readList(BaseTerms::decodeEntry))));
+            input -> new Fallback(DotCodec.decode(input), input.readList(BaseTerms::decodeEntry))),
+        reader.hasRemaining() ? reader.readList(RestoredAmount::decode) : List.of());
   }
 
   private static Entry decodeEntry(ByteReader reader) {
@@ -244,6 +263,9 @@ record BaseTerms(
               DotCodec.encode(each.form, output);
               output.writeList(each.assignments, BaseTerms::encodeEntry);
             });
+    if (!restoredAmounts.isEmpty()) {
+      writer.writeList(restoredAmounts, RestoredAmount::encode);
+    }
     return writer.toByteArray();
   }
 }

@@ -130,6 +130,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     BaseTerms terms = BaseTerms.of(base);
     BigInteger amount = Counters.getAmount(base);
     Map<Long, Long> cancelledSequences = new TreeMap<>(terms.cancelledSequences());
+    List<RestoredAmount> restoredAmounts = new ArrayList<>(terms.restoredAmounts());
     for (Run run : runs) {
       long cancelledSequence = terms.cancelledSequences().getOrDefault(run.id, 0L);
       for (Part part : run.parts) {
@@ -138,6 +139,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
             && !terms.cancelledSequences().containsKey(rejoinId)
             && terms.containsIncrement(run.dot, part.sequence())) {
           amount = amount.add(part.amount());
+          restoredAmounts.replaceAll(each -> each.applyPart(run.dot, part));
           cancelledSequences.merge(run.id, part.sequence(), Math::max);
         }
       }
@@ -168,7 +170,9 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
           BaseTerms.of(next),
           base.stamp());
     }
-    var rest = new BaseTerms(terms.spans(), remaining, cancelledSequences, terms.jobId(), fallback);
+    var rest =
+        new BaseTerms(
+            terms.spans(), remaining, cancelledSequences, terms.jobId(), fallback, restoredAmounts);
     return Counters.replaceTerms(base, amount, floors, rest, base.stamp());
   }
 

@@ -43,12 +43,22 @@ final class CounterRevert {
   private final String job;
   private final byte[] path;
   private final List<Entry> current;
+
+  /** Those of the {@link Retractions} that the counter has without the job. */
+  private final List<Long> retractionTimes;
+
   private final List<Entry> removals = new ArrayList<>();
   private final List<Entry> additions = new ArrayList<>();
   private boolean isKept;
 
   /** Plans the slot of {@code changes}, whose entries in the record are {@code stored}. */
-  CounterRevert(JobHistory history, String job, List<Change> changes, List<Entry> stored) {
+  CounterRevert(
+      JobHistory history,
+      String job,
+      List<Change> changes,
+      List<Entry> stored,
+      List<Long> retractionTimes) {
+    this.retractionTimes = retractionTimes;
     this.history = history;
     this.job = job;
     path = changes.getFirst().slot().getPath();
@@ -601,6 +611,7 @@ final class CounterRevert {
                 .mapAssignments(
                     each -> addRemoved(each, resetRanges, removedIncrements, subtractions));
     List<Span> spans = new ArrayList<>();
+    List<RestoredAmount> restoredAmounts = new ArrayList<>(terms.restoredAmounts());
     List<Entry> versions =
         concatenate(List.of(assignment), counter.listVersionsAtResets(assignment));
     for (Range range : resetRanges) {
@@ -609,10 +620,14 @@ final class CounterRevert {
               .map(each -> getIncludedPoint(each, range))
               .reduce(range.lower(), RunPoint::max);
       if (lower.sequence() < range.upper().sequence()) {
-        spans.addAll(new Span(range.getRun(), lower, range.upper()).subtract(terms.spans()));
+        for (Span span : new Span(range.getRun(), lower, range.upper()).subtract(terms.spans())) {
+          if (!counter.isCancelled(Range.of(path, span), subtractions)) {
+            spans.add(span);
+            restoredAmounts.addAll(listRestoredAmounts(span, range.total(), subtractions));
+          }
+        }
       }
     }
-    spans.removeIf(span -> counter.isCancelled(Range.of(path, span), subtractions));
     Map<Long, Long> cancelledSequences = new TreeMap<>(terms.cancelledSequences());
     for (Span span : spans) {
       Range range = Range.of(path, span);
@@ -653,7 +668,23 @@ final class CounterRevert {
     spans.addAll(terms.spans());
     var sum =
         new BaseTerms(
-            BaseTerms.mergeSpans(spans), singleWrites, cancelledSequences, terms.jobId(), fallback);
+            BaseTerms.mergeSpans(spans),
+            singleWrites,
+            cancelledSequences,
+            terms.jobId(),
+            fallback,
+            restoredAmounts);
     return Counters.createRestored(path, amount, floors, sum, assignment.stamp());
+  }
+
+  private List<RestoredAmount> listRestoredAmounts(
+      Span span, Entry total, List<Subtraction> subtractions) {
+    return retractionTimes.isEmpty()
+        ? List.of()
+        : RestoredAmount.divideSpan(
+            span,
+            total,
+            retractionTimes,
+            part -> counter.sumForeignIncrements(Range.of(path, part), subtractions));
   }
 }

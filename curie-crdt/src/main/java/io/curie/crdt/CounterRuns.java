@@ -41,7 +41,7 @@ record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
   byte[] encodeNextTotal(Entry total, BigInteger amount) {
     BigInteger sum = Counters.getAmount(total).add(amount);
     return needsTimes(total)
-        ? IncrementTimes.encodeNextTotal(total, sum, stamp)
+        ? IncrementTimes.encodeNextTotal(total, sum, stamp, listRetractionTimes(total))
         : sum.toByteArray();
   }
 
@@ -51,9 +51,13 @@ record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
         && (stamp.hasEventTime()
             || total.stamp().hasEventTime()
             || IncrementTimes.hasTimes(total)
-            || (record.hasConflicts()
-                && Retractions.hasRetraction(
-                    record.openReader(), total.copyPrefix(total.pathLength()))));
+            || !listRetractionTimes(total).isEmpty());
+  }
+
+  private List<Long> listRetractionTimes(Entry total) {
+    return record.hasConflicts()
+        ? Retractions.listTimes(record.openReader()::list, total.copyPrefix(total.pathLength()))
+        : List.of();
   }
 
   /**

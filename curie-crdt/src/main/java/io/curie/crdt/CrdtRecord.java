@@ -434,28 +434,9 @@ public final class CrdtRecord {
     return getSuppressedEntries().addTo(openReader().listOutline());
   }
 
-  /**
-   * Returns the frontier without the writes that added only a tombstone or conditional floors. Each
-   * of those holds the sequence of its actor's last change. Those that can be pruned are ignored,
-   * so pruning does not change the result.
-   */
+  /** See {@link ChangeFrontier}. */
   VersionVector getChangeFrontier() {
-    VersionVector changes = getFrontier();
-    if (!hasOrphanFloors()) {
-      return changes;
-    }
-    List<Entry> entries = listStoredOutline();
-    for (Entry floor : Entries.filter(entries, Entry::isFloor)) {
-      Dot dot = floor.getDot();
-      if (dot.sequence() == getFrontier().get(dot.actor())
-          && !floor.isRemoval()
-          && (floor.isTombstone()
-              ? Existence.needsTombstones(openReader())
-              : ConditionalFloors.isEffective(floor, entries))) {
-        changes = changes.with(dot.actor(), Counters.getLastSequence(floor));
-      }
-    }
-    return changes;
+    return hasOrphanFloors() ? ChangeFrontier.compute(this, listStoredOutline()) : getFrontier();
   }
 
   boolean isDeletedConcurrently() {

@@ -123,6 +123,9 @@ final class DeltaBuilder {
     if (!changesValues()) {
       long lastChange = record.getChangeFrontier().get(stamp.dot().actor());
       floors.replaceAll((_, floor) -> Counters.replaceLastSequence(floor, lastChange));
+    } else if (addsOnlyElementTombstones()) {
+      long lastChange = record.getChangeFrontier().get(stamp.dot().actor());
+      floors.replaceAll((_, floor) -> ElementTombstones.addLastChange(floor, lastChange));
     } else if (!rules.isBeforeVersion5()) {
       replaceRemovalEntries();
     }
@@ -368,6 +371,13 @@ final class DeltaBuilder {
         || !removed.isEmpty()
         || floors.values().stream()
             .anyMatch(floor -> !floor.isTombstone() && !Counters.isConditionalFloor(floor));
+  }
+
+  private boolean addsOnlyElementTombstones() {
+    return added.isEmpty()
+        && removed.isEmpty()
+        && clearedPrefixes.isEmpty()
+        && floors.values().stream().allMatch(Counters::isElementTombstone);
   }
 
   private void replaceRemovalEntries() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -21,8 +22,10 @@ import java.util.function.Predicate;
  * <p>No write can remove a floor. A revert replaces the tombstone by a higher floor without hashes.
  *
  * <pre>
- * value = varint(0, or 1 after a revert) bytes(list(long(hash of an element's term))) amount of 0
+ * value = varint(0, or 1 after a revert) bytes(list(long(hash of an element's term))) amount
  * </pre>
+ *
+ * The amount is 0, or 1 plus the sequence of the writer's last change if the write changed nothing.
  */
 final class ElementTombstones {
   /** A record retains the tombstones of this many elements, those with the latest event times. */
@@ -35,15 +38,29 @@ final class ElementTombstones {
     List<Entry> retained = elements.subList(0, Math.min(elements.size(), MAX_ELEMENT_COUNT));
     return Entry.of(
         Counters.createElementTombstoneKey(path, stamp.dot()),
-        encodeValue(0, Lists.transform(retained, ElementTombstones::hashElement)),
+        encodeValue(0, Lists.transform(retained, ElementTombstones::hashElement), 0),
         stamp);
+  }
+
+  /** Returns {@code tombstone} for a write that changes nothing after {@code lastChange}. */
+  static Entry addLastChange(Entry tombstone, long lastChange) {
+    return Entry.of(
+        tombstone.copyPrefix(tombstone.keyLength()),
+        encodeValue(0, listHashes(tombstone), lastChange + 1),
+        tombstone.stamp());
+  }
+
+  /** Returns the sequence of {@link #addLastChange}, if {@code floor} has one. */
+  static OptionalLong findLastChange(Entry floor) {
+    long amount = Counters.isElementTombstone(floor) ? Counters.getAmount(floor).longValue() : 0;
+    return amount == 0 ? OptionalLong.empty() : OptionalLong.of(amount - 1);
   }
 
   /** Returns the floor that replaces {@code tombstone}. */
   static Entry createReplacement(Entry tombstone) {
     return Entry.of(
         tombstone.copyPrefix(tombstone.keyLength()),
-        encodeValue(1, List.of()),
+        encodeValue(1, List.of(), 0),
         RevertPlan.UNTIMED_STAMP);
   }
 
@@ -119,9 +136,9 @@ final class ElementTombstones {
     return Counters.readDetails(tombstone).readList(ByteReader::readLong);
   }
 
-  private static byte[] encodeValue(int version, List<Long> hashes) {
+  private static byte[] encodeValue(int version, List<Long> hashes, long amount) {
     var details = new ByteWriter().writeList(hashes, (hash, output) -> output.writeLong(hash));
     return Counters.appendDetails(
-        new ByteWriter().writeVarLong(version), details.toByteArray(), BigInteger.ZERO);
+        new ByteWriter().writeVarLong(version), details.toByteArray(), BigInteger.valueOf(amount));
   }
 }

@@ -124,6 +124,7 @@ final class ExistenceRevert {
     return foreignUpdates.stream()
         .filter(update -> update.hasObserved(author))
         .filter(update -> removersByAuthor.get(author).stream().noneMatch(update::hasObserved))
+        .filter(update -> !update.write.decodeEffect().isEmpty())
         .anyMatch(
             update ->
                 author.hasAdded(Existence.CREATION)

@@ -100,8 +100,7 @@ record Field(List<Entry> entries, int pathLength) {
     // Each kind is listed, even if none of its entries has a time that counts.
     Entries.filter(entries, entry -> !entry.isFloor())
         .forEach(entry -> latestByKind.put(getValueKind(entry), 0L));
-    List<Entry> displayable = Slot.subtract(entries, Retractions.listUndividedEntries(this));
-    for (Entry entry : Subtraction.omitCancelledTotals(displayable)) {
+    for (Entry entry : Subtraction.omitCancelledTotals(entries)) {
       if (!entry.isFloor()) {
         latestByKind.merge(getValueKind(entry), entry.stamp().getTimeMillis(), Math::max);
         ordersTypes |= entry.stamp().ordersTypes();

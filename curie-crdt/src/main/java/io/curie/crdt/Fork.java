@@ -226,7 +226,10 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
 
   private Entry moveToNewRun(Entry entry, BigInteger amountAtFork) {
     var newRun = new Dot(newActor, Counters.getRun(entry).sequence());
-    return Counters.moveToRun(entry, newRun, amountAtFork, rename(entry.stamp()));
+    return IncrementTimes.copyTimes(
+        entry,
+        new RunPoint(lastCommonSequence, amountAtFork),
+        Counters.moveToRun(entry, newRun, amountAtFork, rename(entry.stamp())));
   }
 
   /** Returns whether {@code entry} includes increments from before and from after the fork. */

@@ -78,15 +78,6 @@ final class HiddenObjects {
     return number.equals(Counters.getValue(reader.list(prefix))) ? null : number;
   }
 
-  /**
-   * Returns whether the field displays a register only because it cannot divide a later counter.
-   */
-  boolean hidesLaterIncrements(byte[] path) {
-    var field = new Field(listEntriesOfFirstMaps(path), path.length);
-    return !Retractions.listUndividedEntries(field).isEmpty()
-        && field.getDisplayedKind() == EntryKey.REGISTER;
-  }
-
   /** Returns the elements at {@code path} that a retraction of it or of an ancestor supersedes. */
   List<Entry> listRetractedElements(byte[] path) {
     if (!mayHideEarlierPart(path)) {

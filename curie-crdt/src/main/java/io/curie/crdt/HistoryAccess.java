@@ -166,6 +166,9 @@ public final class HistoryAccess {
       }
       isUncertain |= isAllowed && !isProved;
     }
+    if (write.operation() == Operation.UPDATE && effect.isEmpty()) {
+      return null;
+    }
     if (permitting.isEmpty()) {
       if (isUncertain) {
         uncertainWrites.add(write);

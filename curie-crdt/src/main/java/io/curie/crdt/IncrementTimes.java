@@ -4,7 +4,9 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The times of the increments in a counter's run, by which a {@link RetractedCounter} divides it. A
@@ -18,13 +20,21 @@ import java.util.List;
  * An amount has the fewest possible bytes, so none starts with two zeros.
  */
 final class IncrementTimes {
-  /** Beyond it, the oldest segments are merged. */
-  static final int MAX_SEGMENT_COUNT = 16;
+  /** Beyond it, two adjacent segments are merged. */
+  static final int MAX_SEGMENT_COUNT = 24;
+
+  /** The latest segments, which are merged last. */
+  private static final int RECENT_SEGMENT_COUNT = 15;
 
   private static final int TAG_BYTES = 2;
 
   /** The increments after those of the previous segment and up to {@code end}. */
   record Segment(RunPoint end, long firstMillis, long lastMillis) {
+    /** Returns whether the segment may have increments before and since {@code timeMillis}. */
+    boolean spansTime(long timeMillis) {
+      return firstMillis < timeMillis && timeMillis <= lastMillis;
+    }
+
     Segment mergeWith(Segment next) {
       return new Segment(
           next.end, Math.min(firstMillis, next.firstMillis), Math.max(lastMillis, next.lastMillis));
@@ -73,8 +83,12 @@ final class IncrementTimes {
     return List.of(new Segment(RunPoint.of(total), isStartUnknown ? 0 : timeMillis, timeMillis));
   }
 
-  /** Returns the value of the total that continues {@code total}, and has {@code sum}. */
-  static byte[] encodeNextTotal(Entry total, BigInteger sum, Stamp stamp) {
+  /**
+   * Returns the value of the total that continues {@code total}, and has {@code sum}. It can still
+   * be divided at the {@code retractionTimes}.
+   */
+  static byte[] encodeNextTotal(
+      Entry total, BigInteger sum, Stamp stamp, List<Long> retractionTimes) {
     List<Segment> segments = new ArrayList<>(listSegments(total));
     long timeMillis = stamp.getTimeMillis();
     if (segments.getLast().firstMillis == timeMillis
@@ -83,8 +97,60 @@ final class IncrementTimes {
     }
     segments.add(new Segment(new RunPoint(stamp.dot().sequence(), sum), timeMillis, timeMillis));
     if (segments.size() > MAX_SEGMENT_COUNT) {
-      segments.addFirst(segments.removeFirst().mergeWith(segments.removeFirst()));
+      int index = findMergeIndex(segments, retractionTimes);
+      segments.add(index, segments.remove(index).mergeWith(segments.remove(index)));
     }
+    return encodeTotal(segments, sum);
+  }
+
+  /**
+   * Returns the index of the segment to merge with its successor. A retraction that has not arrived
+   * yet most likely falls among the recent increments, or into a long gap.
+   */
+  private static int findMergeIndex(List<Segment> segments, List<Long> retractionTimes) {
+    Comparator<Integer> byRetraction =
+        Comparator.comparing(
+            index ->
+                retractionTimes.stream()
+                    .anyMatch(segments.get(index).mergeWith(segments.get(index + 1))::spansTime));
+    return IntStream.range(0, segments.size() - 1)
+        .boxed()
+        .min(
+            byRetraction
+                .thenComparing(index -> index + 1 >= segments.size() - RECENT_SEGMENT_COUNT)
+                .thenComparingLong(
+                    index -> computeGapMillis(segments.get(index), segments.get(index + 1)))
+                .thenComparingInt(index -> index))
+        .orElseThrow();
+  }
+
+  /** The gap between segments whose times overlap is negative. */
+  private static long computeGapMillis(Segment first, Segment second) {
+    return Math.max(first.firstMillis - second.lastMillis, second.firstMillis - first.lastMillis);
+  }
+
+  /**
+   * Returns {@code moved} with the times of {@code source}, of whose run it has the increments
+   * after {@code start}.
+   */
+  static Entry copyTimes(Entry source, RunPoint start, Entry moved) {
+    if (!hasTimes(source)) {
+      return moved;
+    }
+    List<Segment> segments = new ArrayList<>();
+    for (Segment segment : listSegments(source)) {
+      if (segment.end.sequence() > start.sequence()) {
+        var end =
+            new RunPoint(segment.end.sequence(), segment.end.amount().subtract(start.amount()));
+        segments.add(new Segment(end, segment.firstMillis, segment.lastMillis));
+      }
+    }
+    byte[] value = encodeTotal(segments, Counters.getAmount(moved));
+    return Entry.of(moved.copyPrefix(moved.keyLength()), value, moved.stamp())
+        .withOrdinal(moved.ordinal());
+  }
+
+  private static byte[] encodeTotal(List<Segment> segments, BigInteger sum) {
     var times = new ByteWriter();
     times.writeList(
         segments,

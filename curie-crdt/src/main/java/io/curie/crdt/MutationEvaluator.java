@@ -366,9 +366,7 @@ final class MutationEvaluator {
     }
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);
     Field value = entries.isEmpty() ? null : new Field(entries, path.length).getDisplayedValue();
-    if (value == null
-        || value.getKind() != EntryKey.REGISTER
-        || hiddenObjects.hidesLaterIncrements(path)) {
+    if (value == null || value.getKind() != EntryKey.REGISTER) {
       return false;
     }
     Entry register = value.entries().getFirst();
@@ -501,9 +499,7 @@ final class MutationEvaluator {
           first == null
               ? EntryKey.CHILD
               : hiddenObjects.findLaterKind(path).orElse(first.getKindAt(path.length));
-      if (kind > EntryKey.CHILD
-          && !(reader.findFirst(EntryKey.appendKind(path, EntryKey.CHILD)) != null
-              && hiddenObjects.hidesLaterIncrements(path))) {
+      if (kind > EntryKey.CHILD) {
         throw createTypeError("a dotted name", EntryKey.MARKER, kind);
       }
       path = EntryKey.appendName(path, name);
@@ -546,9 +542,7 @@ final class MutationEvaluator {
     }
     if (kind == EntryKey.COUNTER
         && first.getKindAt(path.length) == kind
-        && hiddenObjects.mayHideEarlierPart(path)
-        && (hiddenObjects.hidesLaterIncrements(path)
-            || hiddenObjects.findLaterNumber(path) != null)) {
+        && hiddenObjects.findLaterNumber(path) != null) {
       // The retraction stays, or the earlier increments would be displayed again.
       return;
     }

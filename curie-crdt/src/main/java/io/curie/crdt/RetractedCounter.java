@@ -13,22 +13,21 @@ import java.util.TreeSet;
 /**
  * Divides a counter at the time of one of the {@link Retractions}. The later part is the counter as
  * if the retraction had removed the earlier increments and assignments. A read computes it, so
- * nothing of it is stored.
+ * nothing of it is stored. A run whose sum at that time is unknown counts whole, because a
+ * retraction must not hide a later increment.
  */
 final class RetractedCounter {
   enum Extent {
     NONE,
     PART,
-    ALL,
-    /** A run has earlier and later increments, but not their sums. Nothing may be displayed. */
-    UNKNOWN
+    ALL
   }
 
   private final List<Entry> counter;
   private final long timeMillis;
   private final List<Entry> laterEntries = new ArrayList<>();
   private boolean hasEarlierWrite;
-  private boolean isSumUnknown;
+  private boolean hasUndividedRun;
 
   /** The {@code counter} has sorted entries, and no orphan floor. */
   RetractedCounter(List<Entry> counter, long timeMillis) {
@@ -37,6 +36,8 @@ final class RetractedCounter {
     for (Entry total : Entries.filter(counter, Entry::isTotal)) {
       if (Counters.isContinuable(total)) {
         divideRun(Entries.selectPrefix(counter, total.copyPrefix(total.keyLength() - 1)));
+      } else if (!listRestoredAmounts(total).isEmpty()) {
+        divideRestoredAssignment(total);
       } else if (Counters.isSubtraction(total) || isLater(total)) {
         laterEntries.add(total);
       } else {
@@ -47,13 +48,13 @@ final class RetractedCounter {
   }
 
   Extent getExtent() {
-    if (!hasEarlierWrite) {
+    if (!hasEarlierWrite && !hasUndividedRun) {
       return Extent.NONE;
     }
     if (Subtraction.omitCancelledTotals(counter).stream().noneMatch(this::isLater)) {
       return Extent.ALL;
     }
-    return isSumUnknown ? Extent.UNKNOWN : Extent.PART;
+    return hasEarlierWrite ? Extent.PART : Extent.NONE;
   }
 
   /** Returns the entries to display. A derived subtraction cancels the earlier part of a run. */
@@ -61,7 +62,7 @@ final class RetractedCounter {
     return switch (getExtent()) {
       case NONE -> counter;
       case PART -> laterEntries;
-      case ALL, UNKNOWN -> List.of();
+      case ALL -> List.of();
     };
   }
 
@@ -82,6 +83,38 @@ final class RetractedCounter {
         : entry.stamp().getTimeMillis() >= timeMillis;
   }
 
+  private static List<RestoredAmount> listRestoredAmounts(Entry entry) {
+    return Counters.hasTerms(entry) ? BaseTerms.of(entry).restoredAmounts() : List.of();
+  }
+
+  /** The increments that a revert has added to {@code assignment} count by their own times. */
+  private void divideRestoredAssignment(Entry assignment) {
+    BaseTerms terms = BaseTerms.of(assignment);
+    List<RestoredAmount> later =
+        terms.restoredAmounts().stream().filter(each -> each.timeMillis() >= timeMillis).toList();
+    BigInteger amount = RestoredAmount.sumAmounts(later);
+    List<Entry> floors = List.of();
+    Stamp stamp = assignment.stamp();
+    if (isLater(assignment)) {
+      hasEarlierWrite |= later.size() < terms.restoredAmounts().size();
+      amount =
+          amount
+              .add(Counters.getAmount(assignment))
+              .subtract(RestoredAmount.sumAmounts(terms.restoredAmounts()));
+      floors = Counters.listIncludedFloors(assignment);
+    } else {
+      hasEarlierWrite = true;
+      if (later.isEmpty()
+          || Entries.filter(counter, Counters::isProperAssignment).stream()
+              .anyMatch(this::isLater)) {
+        return;
+      }
+      stamp = new Stamp(stamp.dot(), timeMillis);
+    }
+    laterEntries.add(
+        Counters.replaceTerms(assignment, amount, floors, terms.withRestoredAmounts(later), stamp));
+  }
+
   /** The {@code run} is a total, and its floor if it has one. */
   private void divideRun(List<Entry> run) {
     Entry total = run.getFirst();
@@ -93,6 +126,7 @@ final class RetractedCounter {
     List<Part> parts = new ArrayList<>();
     boolean hasLaterSegment = false;
     boolean wasEarlier = false;
+    boolean isSumUnknown = false;
     RunPoint lower = start;
     for (Segment segment : IncrementTimes.listSegments(total)) {
       if (segment.end().sequence() <= start.sequence()) {
@@ -101,10 +135,9 @@ final class RetractedCounter {
       boolean isEarlier = segment.firstMillis() < timeMillis;
       hasLaterSegment |= segment.lastMillis() >= timeMillis;
       isSumUnknown |=
-          (isEarlier && segment.lastMillis() >= timeMillis)
+          segment.spansTime(timeMillis)
               || (isEarlier != wasEarlier && !lower.equals(start) && isInPart(lower, subtractions));
       if (isEarlier) {
-        hasEarlierWrite = true;
         List<RunPoint> ends =
             new ArrayList<>(includedPoints.subSet(lower, false, segment.end(), false));
         ends.add(segment.end());
@@ -116,6 +149,11 @@ final class RetractedCounter {
       lower = segment.end();
       wasEarlier = isEarlier;
     }
+    if (isSumUnknown && hasLaterSegment) {
+      hasUndividedRun = true;
+      parts.clear();
+    }
+    hasEarlierWrite |= !parts.isEmpty();
     if (!hasLaterSegment && !parts.isEmpty()) {
       return;
     }

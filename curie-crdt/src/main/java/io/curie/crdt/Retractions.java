@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,22 +35,33 @@ final class Retractions {
     return entries.reversed().stream()
         .takeWhile(entry -> entry.getKindAt(pathLength) == EntryKey.REGISTER)
         .map(Entry::stamp)
-        .filter(stamp -> stamp.hasEventTime() && stamp.ordersTypes())
+        .filter(Retractions::canRetract)
         .mapToLong(Stamp::getTimeMillis)
         .max()
         .orElse(0);
   }
 
-  /** Returns whether the field at {@code path} or an ancestor has a register of a message. */
-  static boolean hasRetraction(EntryReader reader, byte[] path) {
+  /**
+   * Returns the event times of the registers of the field at {@code path} and of its ancestors.
+   *
+   * @param listEntries returns the entries with a key
+   */
+  static List<Long> listTimes(Function<byte[], List<Entry>> listEntries, byte[] path) {
+    List<Long> times = new ArrayList<>();
     for (int length = 0; length < path.length; ) {
       length = EntryKey.skipName(path, length);
-      byte[] key = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER);
-      if (findTimeMillis(reader.list(key), length) != 0) {
-        return true;
-      }
+      listEntries
+          .apply(EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER))
+          .stream()
+          .map(Entry::stamp)
+          .filter(Retractions::canRetract)
+          .forEach(stamp -> times.add(stamp.getTimeMillis()));
     }
-    return false;
+    return times;
+  }
+
+  private static boolean canRetract(Stamp stamp) {
+    return stamp.hasEventTime() && stamp.ordersTypes();
   }
 
   /** Like {@link #findTimeMillis(List, int)}, but 0 unless {@code field} displays {@code kind}. */
@@ -111,30 +123,15 @@ final class Retractions {
     return entry.getDot().sequence() == DERIVED_SEQUENCE;
   }
 
-  /**
-   * Returns the entries of the counters in {@code field} that cannot be divided, and so are hidden.
-   */
-  static List<Entry> listUndividedEntries(Field field) {
-    return listCounterEntries(field, Extent.UNKNOWN);
-  }
-
   /** Returns whether {@code field} displays only a part of its counter, or of one in its map. */
   static boolean dividesCounter(Field field) {
+    long timeMillis = findTimeMillis(field, EntryKey.CHILD);
     return findLaterNumber(field) != null
-        || (findTimeMillis(field, EntryKey.CHILD) != 0
-            && listCounterEntries(field, Extent.PART).stream()
-                .anyMatch(entry -> entry.pathLength() > field.pathLength()));
-  }
-
-  private static List<Entry> listCounterEntries(Field field, Extent extent) {
-    long timeMillis = findTimeMillis(field.entries(), field.pathLength());
-    return timeMillis == 0
-        ? List.of()
-        : groupSetsAndCounters(field.entries()).stream()
-            .filter(group -> group.getFirst().getKind() == EntryKey.COUNTER)
-            .filter(group -> new RetractedCounter(group, timeMillis).getExtent() == extent)
-            .flatMap(List::stream)
-            .toList();
+        || (timeMillis != 0
+            && groupSetsAndCounters(field.selectKind(EntryKey.CHILD)).stream()
+                .filter(group -> group.getFirst().getKind() == EntryKey.COUNTER)
+                .anyMatch(
+                    group -> new RetractedCounter(group, timeMillis).getExtent() == Extent.PART));
   }
 
   /** Returns the sorted {@code entries} without the elements and increments before the time. */

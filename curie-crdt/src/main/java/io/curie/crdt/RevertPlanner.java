@@ -265,7 +265,8 @@ public final class RevertPlanner {
     Slot slot = changes.getFirst().slot();
     List<Entry> current = reader.list(key);
     if (slot.getKind() == EntryKey.COUNTER) {
-      var counter = new CounterRevert(history, job, changes, current);
+      List<Long> retractionTimes = Retractions.listTimes(this::listAllVersions, slot.getPath());
+      var counter = new CounterRevert(history, job, changes, current, retractionTimes);
       removals.addAll(counter.listRemovals());
       additions.addAll(counter.listAdditions());
       if (counter.isKept()) {
@@ -309,6 +310,15 @@ public final class RevertPlanner {
               .map(element::withStamp)
               .orElse(element));
     }
+  }
+
+  /** Returns the entries that the slot {@code key} has, or had before a write of the job. */
+  private List<Entry> listAllVersions(byte[] key) {
+    Set<Entry> entries = new TreeSet<>(reader.list(key));
+    history.getChangesBySlot().getOrDefault(key, List.of()).stream()
+        .filter(change -> change.step().role == Role.JOB)
+        .forEach(change -> entries.addAll(change.slot().before()));
+    return Entries.filter(List.copyOf(entries), entry -> !history.isJobEntry(entry));
   }
 
   /** Returns the entries of one slot that an earlier revert has restored, and so replaced. */

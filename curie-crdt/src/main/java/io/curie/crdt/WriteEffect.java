@@ -265,6 +265,16 @@ record WriteEffect(
     return Slot.groupEntries(before, after);
   }
 
+  /** Returns whether the write has left only metadata, such as {@link ElementTombstones}. */
+  boolean isEmpty() {
+    return details != null
+        && before.isEmpty()
+        && after.isEmpty()
+        && clearedPrefixes.isEmpty()
+        && details.discardedPaths.isEmpty()
+        && details.removedBlanks.isEmpty();
+  }
+
   boolean isDelete() {
     return clearedPrefixes.stream().anyMatch(prefix -> prefix.length == 0);
   }

@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody.Candidate;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A counter displays no increment that precedes a concurrent retraction. */
 final class RetractedCounterTest {
@@ -108,24 +109,166 @@ final class RetractedCounterTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"lab", "lab.result"})
-  void runThatCannotBeDividedIsListedAfterTheRetraction(String name) {
+  void dividedRunStaysDividedAfterManyIncrements(String name) {
     var site = new Replica(0);
-    int lastDay = RETRACTION_DAY + IncrementTimes.MAX_SEGMENT_COUNT;
-    IntStream.rangeClosed(1, lastDay).forEach(day -> send(site, day, builder().increment(name, 1)));
+    send(site, RETRACTION_DAY - 1, builder().increment(name, 1000));
+    send(site, RETRACTION_DAY, builder().increment(name, 1));
     retract(site);
 
-    assertThat(send(site, lastDay + 1, builder().increment(name, 1))).isNull();
-
-    assertThat(site.read().conflicts().get(LAB))
-        .extracting(Candidate::value)
-        .containsExactly(
-            Value.NULL,
-            name.equals("lab") ? Value.of(lastDay + 1) : Value.from(Map.of("result", lastDay + 1)));
+    for (int count = 2; count < 100; count++) {
+      assertThat(send(site, 3 * count, builder().increment(name, 1))).isNull();
+      assertThat(readValue(site, FieldPath.parse(name))).isEqualTo(Value.of(count));
+    }
     assertReadsAgree(site, LAB);
-    assertThat(send(site, 1, builder().increment(name, 1)))
-        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
-    site.update(builder().set("lab", 7));
-    assertThat(site.read().conflicts()).isEmpty();
+    assertThat(site.record.getSizeBytes()).isLessThan(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void retractionOfAllEarlierIncrementsHidesNoneOfManyLaterOnes(String name) {
+    var site = new Replica(0);
+    var other = new Replica(1);
+    send(site, RETRACTION_DAY - 1, builder().increment(name, 1000));
+    other.join(site);
+    assertThat(send(other, RETRACTION_DAY, builder().set("lab", null))).isNull();
+    IntStream.range(0, 100)
+        .forEach(index -> send(site, RETRACTION_DAY + 3 * index, builder().increment(name, 1)));
+    site.join(other);
+
+    assertThat(readValue(site, FieldPath.parse(name))).isEqualTo(Value.of(100));
+    assertReadsAgree(site, LAB);
+    site.save(builder().increment(name, 1), site.getContext());
+    assertThat(readValue(site, FieldPath.parse(name))).isEqualTo(Value.of(101));
+  }
+
+  @Test
+  void longRunIsDividedAtALongGap() {
+    var site = new Replica(0);
+    IntStream.range(-100, 100)
+        .filter(day -> day <= 0 || day >= 10)
+        .forEach(day -> send(site, day, builder().increment("lab", 1)));
+    retract(site);
+
+    assertThat(readValue(site, LAB)).isEqualTo(Value.of(90));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void retractionAmidALongRunHidesNoLaterIncrement(String name) {
+    Replica site = createLongRetractedRun(name);
+
+    assertThat(readValue(site, FieldPath.parse(name))).isIn(Value.of(100), Value.of(103));
+    assertReadsAgree(site, LAB);
+  }
+
+  @Test
+  @ExpectedToFail("a run does not store the sum at each of its times")
+  void retractionAmidALongRunHidesTheEarlierIncrements() {
+    assertThat(readValue(createLongRetractedRun("lab"), LAB)).isEqualTo(Value.of(100));
+  }
+
+  /** Returns a site with 3 increments before the retraction, and 100 since. */
+  private static Replica createLongRetractedRun(String name) {
+    var site = new Replica(0);
+    IntStream.range(RETRACTION_DAY - 3, RETRACTION_DAY + 100)
+        .forEach(day -> send(site, day, builder().increment(name, 1)));
+    retract(site);
+    return site;
+  }
+
+  @Test
+  void rejoinKeepsTheTimesOfSalvagedIncrements() {
+    var site = new HistoryReplica(0);
+    var lost = new HistoryReplica(1);
+    send(lost.replica, 1, builder().increment("lab", 100));
+    site.converge(lost);
+    send(lost.replica, 2, builder().increment("lab", 10));
+    send(lost.replica, 6, builder().increment("lab", 1));
+    send(lost.replica, 7, builder().increment("lab", 2));
+    retract(site.replica);
+
+    site.rejoin(lost, Actor.getSalvageActor(lost.replica.actor));
+
+    assertThat(readValue(site.replica, LAB)).isEqualTo(Value.of(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void revertRestoresTheDividedCounter(String name) {
+    Seeds.runEach(
+        800, seed -> checkRevert(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L)));
+  }
+
+  private static void checkRevert(FieldPath path, Random random) {
+    var sites = new HistoryReplica[] {new HistoryReplica(0), new HistoryReplica(1)};
+    String name = path.toString();
+    if (random.nextInt(4) == 0) {
+      sites[0].update(null, builder().increment(name, 1).eventTime(getTime(0)));
+      assertThat(send(sites[0].replica, 0, builder().set(name, 4096))).isNull();
+      sites[0].converge(sites[1]);
+    }
+    long foreignLaterSum = 0;
+    for (int index = random.nextInt(10); index >= 0; index--) {
+      int day = random.nextInt(10);
+      boolean isJob = random.nextInt(4) == 0;
+      Update update = builder().increment(name, 1L << index).eventTime(getTime(day)).build();
+      sites[random.nextInt(2)].write(isJob ? "first" : null, Mutation.of(update, Protection.TYPES));
+      foreignLaterSum += day >= RETRACTION_DAY && !isJob ? 1L << index : 0;
+    }
+    HistoryReplica site = sites[0];
+    site.converge(sites[1]);
+    retract(site.replica);
+    Value expected = readValue(site.replica, path);
+
+    for (String job : List.of("second", "third")) {
+      Mutation mutation =
+          switch (random.nextInt(4)) {
+            case 0 -> Mutation.of(builder().set(name, 5000).build());
+            case 1 -> Mutation.of(builder().unset(name).build());
+            case 2 -> Mutation.of(builder().unset("lab").build());
+            default ->
+                new Mutation.Delete(Requirement.NONE, Protection.NONE, Mutation.Rules.CURRENT);
+          };
+      if (expected != null) {
+        site.write(job, mutation, site.replica.getContext());
+        site.revert(job);
+        assertThat(readValue(site.replica, path)).as("%s", mutation).isEqualTo(expected);
+        assertThat(site.revert(job).isChanged()).isFalse();
+        assertReadsAgree(site.replica, LAB);
+        assertThat(copyByReplay(site.replica).readFields()).isEqualTo(site.replica.readFields());
+      }
+    }
+    if (site.hasWriteOf("first") && foreignLaterSum != 0) {
+      site.revert("first");
+      assertThat(readValue(site.replica, path)).isEqualTo(Value.of(foreignLaterSum));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a revert stores the times of increments only beside a retraction")
+  void retractionThatArrivesAfterARevertHidesTheEarlierIncrements() {
+    var site = new HistoryReplica(0);
+    send(site.replica, 1, builder().increment("lab", 100));
+    send(site.replica, 7, builder().increment("lab", 1));
+    site.update("job", builder().unset("lab"));
+    site.revert("job");
+    retract(site.replica);
+
+    assertThat(readValue(site.replica, LAB)).isEqualTo(Value.of(1));
+  }
+
+  @Test
+  @ExpectedToFail("the subtraction of the second job has the time of the first job's increment")
+  void revertsOfAllLaterIncrementsDisplayTheRetraction() {
+    var site = new HistoryReplica(0);
+    send(site.replica, 3, builder().increment("lab", 1));
+    site.update("first", builder().increment("lab", 10).eventTime(getTime(8)));
+    retract(site.replica);
+    site.update("second", builder().increment("lab", 100).eventTime(getTime(9)));
+    site.revert("second");
+    site.revert("first");
+
+    assertThat(readValue(site.replica, LAB)).isNull();
   }
 
   @Test

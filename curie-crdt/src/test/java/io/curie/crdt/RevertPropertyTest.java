@@ -11,6 +11,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldChange;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.RecordContent;
@@ -42,7 +43,7 @@ final class RevertPropertyTest {
   private static final int SITE_COUNT = 3;
 
   /** The sites of one seed. A failure prints their {@link #trace}. */
-  private static final class Cluster {
+  static final class Cluster {
     final Random random;
     final RandomMutations mutations;
     final List<HistoryReplica> sites = new ArrayList<>();
@@ -281,7 +282,7 @@ final class RevertPropertyTest {
    * Edits a register, an element, an object or a counter, in the sites and in a {@link
    * RevertModel}.
    */
-  private static final class ModelRun {
+  static final class ModelRun {
     private static final List<String> JOBS = List.of(JOB, "other");
     private static final List<String> MEMBERS = List.of("x", "y");
 
@@ -289,7 +290,7 @@ final class RevertPropertyTest {
 
     private final Cluster cluster;
     private final Random random;
-    private final RevertModel model = new RevertModel();
+    final RevertModel model = new RevertModel();
     private final List<BitSet> received = new ArrayList<>();
     private final List<List<Read>> reads = new ArrayList<>();
     private final String slot;
@@ -386,12 +387,14 @@ final class RevertPropertyTest {
       runStepsOfTwoJobs(random.nextInt(24), /* mayRevert= */ true, /* mayReset= */ false);
       Set<Long> expected = model.listValues(slot);
       if (random.nextBoolean()) {
-        revertBothJobs(/* isConcurrent= */ true);
-        if (expected.isEmpty()) {
-          // Neither site could tell that the other cancels the rest of the counter.
-          assertThat(listConvergedValues()).isSubsetOf(0L);
-        } else {
-          checkValues(expected, hasResets);
+        for (int round = 0; round < 2; round++) {
+          revertBothJobs(/* isConcurrent= */ true);
+          if (expected.isEmpty()) {
+            // Neither site could tell that the other cancels the rest of the counter.
+            assertThat(listConvergedValues()).isSubsetOf(0L);
+          } else {
+            checkValues(expected, hasResets);
+          }
         }
       }
       for (int round = 0; round < 2; round++) {
@@ -505,7 +508,7 @@ final class RevertPropertyTest {
     }
 
     /** Also checks that a site which prunes still agrees with the others. */
-    private Set<Long> listConvergedValues() {
+    Set<Long> listConvergedValues() {
       convergeAll();
       Replica pruned = cluster.sites.getFirst().replica;
       pruned.record = pruned.record.pruneFloors((_, _) -> true);
@@ -653,13 +656,12 @@ final class RevertPropertyTest {
             cluster.converge(site, cluster.random.nextInt(SITE_COUNT));
             HistoryReplica replica = cluster.sites.get(site);
             RecordBody before = replica.read();
-            int writeCount = replica.listWrites().size();
+            int entryCount = replica.listEntries(Restriction.NONE).size();
             cluster.writeRandomly(site, null);
-            if (replica.listWrites().size() > writeCount) {
-              List<FieldChange> changes =
-                  replica.listEntries(Restriction.NONE).getFirst().changes();
-              checkChanges(changes, before, replica.read());
-            }
+            List<HistoryEntry> entries = replica.listEntries(Restriction.NONE);
+            List<FieldChange> changes =
+                entries.size() > entryCount ? entries.getFirst().changes() : List.of();
+            checkChanges(changes, before, replica.read());
           }
         });
   }
