@@ -45,7 +45,7 @@ carries the write's version in `Curie-After`, because the gateway then knows tha
 
 **Argument.** An entry that only the surviving healthy replica holds may have been acknowledged, so a read cannot hide it. It may also be on no other disk, so a read cannot show it.
 
-**Check.** It holds for the keys of such entries after a restart. It is no proof for other keys, or for a pending admission, whose deltas and epoch are already on a majority. A replica without any space now [stores just the uncommitted entries](bugs/full-disks-stop-reads.md), so those reads continue. The refusal remains only for more entries than its prewritten log can take.
+**Check.** It holds for the keys of such entries after a restart. It is no proof for other keys, or for a pending admission, whose deltas and epoch are already on a majority. An [attempt to serve them](bugs/full-disks-stop-reads.md) was undone. Two of three replicas can store nothing in this state, and the refusal gives no wrong answer.
 
 ## A site says `purged` before a concurrent write arrives
 

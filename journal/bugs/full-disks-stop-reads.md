@@ -11,10 +11,11 @@
 - **Regression:** an independent tester of the fix found that a snapshot which did not fit never ended. The leader spooled every later write for it, and started no other
   snapshot of that partition. A transfer to a full node now ends once the majority no longer needs it, or after 10 s without progress.
 - **Cost:** a full node can use half of its reserve. Reads of a partition wait for that snapshot.
-- **Without any reserve:** such a follower can store neither a snapshot nor the entries that it has missed. But those are committed, so two other disks have them. After a second, a leader that needs it for an admission or for its first entry sends it only the uncommitted entries.
-  The follower logs them in its prewritten files, and keeps them like the [entries after a gap](two-bad-frames-stop-site.md): it votes by their end, and offers them to a candidate that lacks them. Every committed entry is thus still on a majority, and the loss of the leader's disk loses nothing.
-  The follower's replica counts as recovering until it has caught up.
-- **Rejected:** acknowledging entries without storing them, after which the loss of the leader's disk would stop the partition for good. A read could instead merge the staged deltas into its answer, but not after an uncommitted write of its key, and a query has no postings for them.
-- **Limit:** the prewritten space is finite. A partition with over 256 KiB of uncommitted entries, or a shard with over 512 KiB, still refuses the reads that wait for them.
-- **Check:** a temporary variant of `GroupSimulationTest` that detached every kind of command after 0.1 s, with three times the full disks, passed 200 seeds with 1,109 such appends. No real process has run this path.
+- **[Limit](../limits-of-the-fault-model.md):** a follower with less space cannot help. Reads then stop if the second node fails with an admission pending, or with the third.
+  An admission cannot be applied outside the log. The follower could acknowledge entries without storing them, but the loss of the leader's disk would then
+  stop the partition for good, where now it loses nothing. Syncing the commit index before each acknowledgment would help only sites without remote writes.
+  A read could merge the staged deltas into its answer, but not while an uncommitted write of its key precedes the admission, and a query has no postings for them. None of these was built.
+- **Failed attempt:** the leader sent such a follower only the uncommitted entries, which it kept apart from its log, like the [entries after a gap](two-bad-frames-stop-site.md), and voted by their end. Reads then continued, and an independent review found the commit rule safe.
+  But that tester showed on real nodes that two intact nodes elect no leader if those entries span two terms and the other node's last term lies between them. The loss of the third disk would make that permanent, which is worse than the refused reads, so we undid it.
+  Another attempt must offer entries of several terms at once, bound their space across restarts, and let a full node attach them.
 - **Tests:** `DiskReserveTest`, `GroupHostTest.snapshotThatStallsOnAFullDiskEnds`.
