@@ -41,6 +41,7 @@ These suspicions were examined, and are no bugs.
 
 - By the code, `as_of` claims no later write if a coordinator's own clock is wrong, because the recipient takes the earlier of the two sites' times, as the manual says.
 - An unconfirmed node cannot tell whether its clock or its peer's is wrong, so only the longer retention loses no entry; the manual says so, and such an entry's `time` is that of its node.
+- In the simulator, the history of a salvage that is rejoined into a new cluster is pending only until the former incarnations of every site are retired, which needs no ids. `HistoryScenarioTest.rejoinedSalvageKnowsWhichJobsAreLost` also passes with such retirements by name.
 
 ## Disks
 

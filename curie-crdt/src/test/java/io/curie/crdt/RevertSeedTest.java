@@ -1,0 +1,46 @@
+package io.curie.crdt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.RevertPropertyTest.Cluster;
+import io.curie.crdt.RevertPropertyTest.ModelRun;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Seeds of {@link RevertPropertyTest} that mix forms with resets, and differ from the model. */
+final class RevertSeedTest {
+  @Test
+  @ExpectedToFail(
+      value = "a conflict has one number more than the model",
+      withExceptions = AssertionError.class)
+  void revertsOfTwoJobsAmidFormsAddNoNumberToAConflict() {
+    var run = new ModelRun(new Cluster(370), "form");
+    run.checkTwoJobs(/* hasResets= */ true);
+
+    assertThat(run.listConvergedValues()).isEqualTo(run.model.listValues("form"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the increments that a form has read after a blocked removal are not kept",
+      withExceptions = AssertionError.class)
+  void revertsOfTwoJobsKeepTheIncrementsThatAFormHasRead() {
+    new ModelRun(new Cluster(6460), "form").checkTwoJobs(/* hasResets= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the repetition removes a number from a conflict",
+      withExceptions = AssertionError.class)
+  void repeatedRevertsOfTwoJobsAmidFormsChangeNoConflict() {
+    new ModelRun(new Cluster(6531), "form").checkTwoJobsAmidResets();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a conflict has one number less than the model",
+      withExceptions = AssertionError.class)
+  void formThatIsConcurrentWithTheRevertOfAResetMatchesTheModel() {
+    new ModelRun(new Cluster(4259), "form").checkConcurrentEdits();
+  }
+}
