@@ -42,6 +42,10 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Backups, history and reverts
 
+- Seen on real processes: the times of removed set elements grow while a site is unreachable, and each write of their record scans them. They outlive a delete, so an older `add` to the recreated record gets 412, but a delete that is reverted loses them.
+- Seen on real processes: the console's kind of discard always gets 412 for a counter that a retraction divides, and 8 of 496 copies of timed conflicts listed their hidden values in another order.
+- Seen once each: one of two parallel runs of `restore-table` exited with 1 although the copy was complete, and only a part of an oversized epoch with history became visible after the loss of its origin. A salvage does not say how many records a bad block made unreadable.
+- By the code, a nested or repeated rejoin drops the times of a counter's increments. `checkTwoJobsAmidResets` would miss a lost increment, and `checkValues` accepts additional numbers in a conflict.
 - `former_writes` is renamed only with the forks of the salvage that holds partition 0, so a later salvage that adds other partitions or writes may show a dropped table's history.
 - A rejoin may end both tokens if the salvaged site had revoked the operator's token and created another, instead of rotating it.
 - `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease. That matters only if its node was wiped and serves again within 2 s, while a removed node still runs.
