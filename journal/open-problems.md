@@ -71,7 +71,6 @@ None of these has been reproduced with a control, and none has a test.
 
 Each counts as a bug until its cause is known.
 
-- `PromisesTest.siteWritesWithTwoReplicasAndRefusesWithOne` failed once on a busy machine: `curie status` exited with 0 just after the site's last node had refused a write and stopped being ready. By the code, the exit code uses only the coordinator's reports, which can be 2 s old. An independent check rejected a wait in the test. The fix to try is to exit with 4 also if the answering node knows that its majority is lost.
 - Seed 519 with `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE'` failed twice on an unmerged build, and passes at 60d11fde, where it takes another course. After a divergence and its rejoin, a history listed a write that changed `status` from `closed` to `new`, apparently for a token that is limited to `open`. `HistoryAccess` may take a value of the other branch for one that the write had observed. It has no test.
 - The [failed requests of a heal](time-table.md#failed-requests) around its admission are not profiled, and may have another cause than those of the simulator at 95% load.
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.

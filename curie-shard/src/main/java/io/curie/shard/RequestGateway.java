@@ -52,6 +52,7 @@ final class RequestGateway {
   private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
   private final VersionWaiter versionWaiter;
   private final FirstSyncGate firstSyncGate;
+  private final StatusConfirmer statusConfirmer;
   private final BiConsumer<ClientRequest, Response> admittedResponder =
       this::respondToAdmittedRequest;
   private int waitingRequestCount;
@@ -72,6 +73,7 @@ final class RequestGateway {
     this.dispatcher = dispatcher;
     this.controlHandler = controlHandler;
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
+    statusConfirmer = new StatusConfirmer(directory, catalogs);
     versionWaiter = new VersionWaiter(siteClient, epochs, catalogs);
   }
 
@@ -256,7 +258,11 @@ final class RequestGateway {
     if (ClientCallback.hasInvalidToken(origin)) {
       origin.accept(ClientCallback.TOKEN_INVALIDATED);
     } else if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
-      controlHandler.accept(addIdempotencyKey(admin, request), origin);
+      controlHandler.accept(
+          addIdempotencyKey(admin, request),
+          admin.findOperation() == AdminOperation.STATUS
+              ? response -> statusConfirmer.confirmStatus(response, origin)
+              : origin);
     } else if (operation instanceof Request.GetTopology) {
       origin.accept(siteClient.selector().getTopology());
     } else if (operation instanceof Request.PreviewImports preview

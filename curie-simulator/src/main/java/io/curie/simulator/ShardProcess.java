@@ -95,6 +95,10 @@ final class ShardProcess implements Clock, Network {
     execute(() -> shard.start(node.getLocation(), _ -> false));
   }
 
+  boolean hasCatalogExpired() {
+    return shard.hasCatalogExpired();
+  }
+
   boolean isReady() {
     return shard.isReady();
   }

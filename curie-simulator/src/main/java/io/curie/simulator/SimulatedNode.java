@@ -327,4 +327,8 @@ final class SimulatedNode {
         new MemoryDisk(completion -> completeLogOperation(processes.get(shard), completion)),
         new MemoryStorage());
   }
+
+  boolean hasCatalogExpired() {
+    return processes.stream().anyMatch(ShardProcess::hasCatalogExpired);
+  }
 }
