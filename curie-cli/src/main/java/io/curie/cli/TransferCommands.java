@@ -107,6 +107,11 @@ final class TransferCommands {
             "Make each record equal to its row. This removes its other fields, and reverts edits made since an export.")
     private boolean replace;
 
+    @Option(
+        names = "--accept-rounding",
+        description = "Take the rounded columns of a CSV export for edits, not for a cell format.")
+    private boolean acceptsRounding;
+
     @Option(names = "--dry-run", description = "Check and count the rows, but write none.")
     private boolean isDryRun;
 
@@ -146,6 +151,7 @@ final class TransferCommands {
       Importer.Paths paths = choosePaths(fileFormat);
       var importer = new Importer(client, options, paths, progress);
       importer.setAttribution(attribution);
+      importer.setAcceptsRounding(acceptsRounding);
       Map<Status, Long> counts;
       try (var _ = isDryRun ? null : new InterruptOnShutdown(importer::requestStop)) {
         counts = importer.importRows(parallelism);

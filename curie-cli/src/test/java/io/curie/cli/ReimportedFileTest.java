@@ -333,9 +333,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each rounded cell counts as an edit",
-      withExceptions = AssertionError.class)
   void columnThatAFormatHasRoundedChangesNoRecord() throws IOException {
     Table table = createTable("rounded");
     for (double temperature : List.of(36.62, 37.81, 38.54, 39.23)) {

@@ -98,6 +98,11 @@ final class CsvReader implements RowReader {
   }
 
   @Override
+  public boolean isCsvExport() {
+    return header.isExport();
+  }
+
+  @Override
   public void requireSavedKeys() {
     requiresSavedKeys = true;
     hasRejectedRows = true;

@@ -60,6 +60,7 @@ public final class Importer {
   private final Progress progress;
   private volatile boolean isStopRequested;
   private Attribution attribution = Attribution.NONE;
+  private boolean acceptsRounding;
 
   public Importer(CurieClient client, ImportOptions options, Paths paths, Progress progress) {
     this.client = client;
@@ -71,6 +72,11 @@ public final class Importer {
   /** Must precede {@link #importRows}. */
   public void setAttribution(Attribution attribution) {
     this.attribution = attribution;
+  }
+
+  /** Disables the check of {@link RoundedColumns}. Must precede {@link #importRows}. */
+  public void setAcceptsRounding(boolean acceptsRounding) {
+    this.acceptsRounding = acceptsRounding;
   }
 
   /** Makes {@link #importRows} finish the rows in flight, save their checkpoint, and fail. */
@@ -91,6 +97,14 @@ public final class Importer {
       var input = new TextInput(bytes, options.encoding(), isPipe);
       RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
+      RoundedColumns roundedColumns =
+          reader.isCsvExport() && !acceptsRounding
+              ? new RoundedColumns(client, options.table())
+              : null;
+      if (roundedColumns != null && file != null && !isPipe) {
+        checkRounding(file, roundedColumns);
+        roundedColumns = null;
+      }
       var checkpoints =
           new ImportCheckpoints(
               client, options, attribution, paths, this::createQuietReader, progress);
@@ -99,7 +113,7 @@ public final class Importer {
               checkpoints.getRejectsFile(checkpoints.getStart()),
               checkpoints.getStart().rejectsSize(),
               paths.isRejectsReserved())) {
-        var run = new Run(input, reader, rejects, checkpoints);
+        var run = new Run(input, reader, rejects, checkpoints, roundedColumns);
         if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
           run.writer.setRepeatedKeys(findRepeatedKeys(file));
         }
@@ -157,6 +171,48 @@ public final class Importer {
     return createReader(new TextInput(bytes, options.encoding()), _ -> {});
   }
 
+  /** Reads all of {@code file}, so that a refusal precedes the first write. */
+  private void checkRounding(Path file, RoundedColumns columns) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file);
+        var parses =
+            new Pipeline<Batch>(PARSER_COUNT, batch -> batch.rows().forEach(columns::addRow))) {
+      RowReader reader = createQuietReader(bytes);
+      try {
+        for (List<Row.Unparsed> rows = readBatch(reader, 0);
+            !rows.isEmpty();
+            rows = readBatch(reader, 0)) {
+          submitParse(rows, 0, parses);
+        }
+      } catch (IllegalArgumentException _) {
+        // The import ends at the same malformed row, and reports it.
+      }
+      parses.finishAll();
+    }
+    columns.checkColumns();
+  }
+
+  private static void submitParse(List<Row.Unparsed> rows, long endOffset, Pipeline<Batch> parses)
+      throws IOException {
+    parses.submit(() -> new Batch(rows.stream().map(Row.Unparsed::parse).toList(), endOffset));
+  }
+
+  private List<Row.Unparsed> readBatch(RowReader reader, long afterLineNumber) throws IOException {
+    List<Row.Unparsed> rows = new ArrayList<>();
+    int charCount = 0;
+    while (!isStopRequested
+        && rows.size() < MAX_BATCH_ROW_COUNT
+        && charCount < MAX_BATCH_CHAR_COUNT) {
+      Row.Unparsed row = reader.readRow(afterLineNumber);
+      // The signal also ends a pipe's producer, perhaps inside this row.
+      if (row == null || isStopRequested) {
+        break;
+      }
+      rows.add(row);
+      charCount += row.getCharCount();
+    }
+    return rows;
+  }
+
   /** Returns the keys of several rows, and a few others. */
   private Set<String> findRepeatedKeys(Path file) throws IOException {
     BloomFilter<CharSequence> seenKeys =
@@ -188,8 +244,17 @@ public final class Importer {
     private final Map<Status, Long> counts = new EnumMap<>(Status.class);
     private final Set<String> unwrittenKeys = new HashSet<>();
 
-    Run(TextInput input, RowReader reader, AppendFile rejects, ImportCheckpoints checkpoints)
+    /** Is null unless each batch needs that check, because the input can be read only once. */
+    private final @Nullable RoundedColumns roundedColumns;
+
+    Run(
+        TextInput input,
+        RowReader reader,
+        AppendFile rejects,
+        ImportCheckpoints checkpoints,
+        @Nullable RoundedColumns roundedColumns)
         throws IOException {
+      this.roundedColumns = roundedColumns;
       this.input = input;
       this.reader = reader;
       this.rejects = rejects;
@@ -216,10 +281,7 @@ public final class Importer {
         for (List<Row.Unparsed> next = readBatchOrStop(writes);
             !next.isEmpty();
             next = readBatchOrStop(writes)) {
-          List<Row.Unparsed> rows = next;
-          long endOffset = input.getByteCount();
-          parses.submit(
-              () -> new Batch(rows.stream().map(Row.Unparsed::parse).toList(), endOffset));
+          submitParse(next, input.getByteCount(), parses);
         }
         parses.finishAll();
         writes.finishAll();
@@ -253,7 +315,7 @@ public final class Importer {
     /** At a malformed row, leaves a checkpoint from which the corrected file can resume. */
     private List<Row.Unparsed> readBatchOrStop(Pipeline<WrittenBatch> writes) throws IOException {
       try {
-        return readBatch();
+        return readBatch(reader, checkpoints.getStart().lineNumber());
       } catch (IllegalArgumentException e) {
         writes.finishAll();
         checkpoints.saveStop(rejects, counts);
@@ -261,25 +323,17 @@ public final class Importer {
       }
     }
 
-    private List<Row.Unparsed> readBatch() throws IOException {
-      List<Row.Unparsed> rows = new ArrayList<>();
-      int charCount = 0;
-      while (!isStopRequested
-          && rows.size() < MAX_BATCH_ROW_COUNT
-          && charCount < MAX_BATCH_CHAR_COUNT) {
-        Row.Unparsed row = reader.readRow(checkpoints.getStart().lineNumber());
-        // The signal also ends a pipe's producer, perhaps inside this row.
-        if (row == null || isStopRequested) {
-          break;
-        }
-        rows.add(row);
-        charCount += row.getCharCount();
-      }
-      return rows;
-    }
-
     /** Holds a row back until the earlier ones with its key are written. */
     private void writeBatch(Batch batch, Pipeline<WrittenBatch> writes) throws IOException {
+      if (roundedColumns != null) {
+        batch.rows().forEach(roundedColumns::addRow);
+        try {
+          roundedColumns.checkColumns();
+        } catch (IllegalArgumentException e) {
+          writes.finishAll();
+          throw e;
+        }
+      }
       List<Row> rows = new ArrayList<>();
       for (Row row : batch.rows()) {
         while (row.record() != null && !unwrittenKeys.add(row.record().key())) {

@@ -31,6 +31,11 @@ interface RowReader {
    */
   Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException;
 
+  /** Returns whether the header is that of a CSV export. */
+  default boolean isCsvExport() {
+    return false;
+  }
+
   /** Returns the names in the options that none of the parsed rows had. */
   default List<String> listUnusedNames() {
     return List.of();

@@ -1,0 +1,119 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.curie.client.Table;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cell format's rounding of an exported column is no edit. */
+final class RoundedColumnTest extends TransferFixture {
+  private static final String ERROR = "may have rounded value";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          tenths   | true  | 36.62 37.81 38.5        | 36.6 37.8 38.5
+          integers | true  | 36.6 -37.5 38           | 37 -38 38
+          long     | true  | 23.4567891 24.1234567   | 23.46 24.12
+          padded   | true  | 36.62 38                | 36.6 38.0
+          zeros    | true  | 0.0004 0.0021           | 0.00 0.00
+          text     | false | 36.62 37.81             | 36.6 37.8
+          comma    | false | 36.62 37.81             | 36,6 37,8
+          """)
+  void roundedColumnIsRefused(String name, boolean isTyped, String exported, String saved)
+      throws IOException {
+    Path file = exportAndSave(name, isTyped, exported, saved);
+    Map<String, RecordContent> expected = readTable(name);
+
+    for (String options : List.of("", " --replace", " --dry-run", " --rename value=other")) {
+      execute("import " + name + " " + file + options).assertFailure(2, ERROR);
+    }
+    execute("import " + name + " " + file + " --skip value").assertSuccess();
+
+    assertThat(readTable(name)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          single   | 36.62 37.8 38.5   | 36.6 37.8 38.5   | ''
+          refuted  | 36.62 37.81 38.54 | 36.6 37.8 38.54  | ''
+          others   | 36.62 37.81       | 36.9 39.1        | ''
+          accepted | 36.62 37.81       | 36.6 37.8        | ' --accept-rounding'
+          """)
+  void editsAreWritten(String name, String exported, String saved, String options)
+      throws IOException {
+    Path file = exportAndSave(name, /* isTyped= */ true, exported, saved);
+
+    execute("import " + name + " " + file + options).assertSuccess();
+
+    assertThat(readTable(name).values())
+        .map(content -> content.fields().get(FieldPath.of("value")).getFirst().value())
+        .containsExactlyElementsOf(
+            Splitter.on(' ').splitToStream(saved).<Value>map(Value.NumberValue::new).toList());
+  }
+
+  @Test
+  void roundedCopyToAnotherTableIsRefused() throws IOException {
+    Path file = exportAndSave("source", /* isTyped= */ true, "36.62 37.8125", "36.6 37.8");
+    createTable("copy");
+
+    execute("import copy " + file).assertFailure(2, ERROR);
+
+    assertThat(readTable("copy")).isEmpty();
+  }
+
+  @Test
+  void roundedPipeIsRefused() throws IOException {
+    Path file = exportAndSave("piped", /* isTyped= */ true, "36.62 37.81", "36.6 37.8");
+    Map<String, RecordContent> expected = readTable("piped");
+    InputStream standardInput = System.in;
+
+    try (InputStream input = Files.newInputStream(file)) {
+      System.setIn(input);
+      execute("import piped - --format csv --rejects " + file + ".rejects").assertFailure(2, ERROR);
+    } finally {
+      System.setIn(standardInput);
+    }
+
+    assertThat(readTable("piped")).isEqualTo(expected);
+  }
+
+  /** Exports one record for each of the {@code exported} cells, and writes {@code saved} there. */
+  private static Path exportAndSave(String name, boolean isTyped, String exported, String saved)
+      throws IOException {
+    Table table = createTable(name);
+    List<String> cells = Splitter.on(' ').splitToList(exported);
+    for (int index = 0; index < cells.size(); index++) {
+      Value value = isTyped ? new Value.NumberValue(cells.get(index)) : Value.of(cells.get(index));
+      table.update("k" + index, Update.builder().set("value", value).build());
+    }
+    Path file = directory.resolve(name + ".csv");
+    execute("export " + name + " " + file).assertSuccess();
+    List<String> savedCells = Splitter.on(' ').splitToList(saved);
+    for (int index = 0; index < cells.size(); index++) {
+      replaceInFile(
+          file,
+          "(?m)^(\"k" + index + "\",.*?\")'?\\Q" + cells.get(index) + "\\E\"",
+          "$1" + savedCells.get(index) + "\"");
+    }
+    return file;
+  }
+}
