@@ -52,8 +52,7 @@ carries the write's version in `Curie-After`, because the gateway then knows tha
 **Argument.** During a split, a site has the same inputs whether or not another one accepts a write to the erased key. It could only withhold `purged` until all sites have answered, and that is what `curie erase` does.
 A site's own state describes its own files at that time, and the arrival starts another purge.
 
-**Check.** It holds for one site's state, but not for the command. `ErasureReport.awaitPurge` needs two complete reports 0.5 s apart, and a purge waits only 15 s for a lagging site. A write that a stalled link delivers later than that
-reaches a log after the command has exited with 0. It is never readable, and the next purge removes it. A site could withhold `purged` until it has admitted, from each other site, an epoch that follows the erasure there. That fix is left to try.
+**Check.** It holds for one site's state, but not for the command. A write that a stalled link delivered late reached a log after the command had exited with 0. The command now [has each site wait for the others' positions](bugs/purged-before-delayed-write.md).
 
 ## A caller's idempotency key cannot fail over
 

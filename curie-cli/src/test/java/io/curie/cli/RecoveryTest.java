@@ -66,6 +66,29 @@ final class RecoveryTest {
   }
 
   @Test
+  void erasureStatusAwaitsAConcurrentWriteThatMayBeInTransit() throws IOException {
+    update(0, "patient", "{'set':{'status':'open'}}");
+    assertConvergence();
+    cluster.cutGroups(List.of(List.of(2)));
+    update(2, "patient", "{'set':{'note':'concurrent'}}");
+    for (int site : List.of(0, 2)) {
+      execute("erase cases patient --yes --wait 0 --site site" + site).assertSuccess();
+    }
+
+    Polling.waitUntil(
+        "each site has purged its files",
+        TIMEOUT,
+        () -> {
+          var result = execute("erasure-status cases patient");
+          result.assertFailure(1, "not every site has purged the record yet");
+          return result.output().matches("(?s).*site0 +purging +awaits the earlier writes.*");
+        });
+
+    cluster.heal();
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+  }
+
+  @Test
   void restoredSiteKeepsLaterWritesDeletesAndErasures() throws IOException {
     writeFiller(3000);
     execute("token create kept --role read").assertSuccess();

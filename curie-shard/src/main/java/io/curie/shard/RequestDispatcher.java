@@ -101,7 +101,7 @@ final class RequestDispatcher {
     drops = new TableDropService(siteClient, catalogService, barrier);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().siteClock());
-    maintenance = new MaintenanceService(siteClient, directory, catalogs);
+    maintenance = new MaintenanceService(siteClient, directory, epochs, catalogs);
   }
 
   /** Creates the dispatcher of one request, whose changes of the catalog go to {@code writer}. */

@@ -156,9 +156,6 @@ final class PurgeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a purge waits only 15 s for a lagging site",
-      withExceptions = AssertionError.class)
   void delayedWriteReachesNoLogAfterAllSitesReportThePurge() {
     var sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
     sites.update(0, "erased", Update.builder().set("status", "open"));
@@ -171,8 +168,11 @@ final class PurgeScenarioTest {
     sites.runSeconds(0.5);
     sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
     sites.runSeconds(40);
-    boolean isReported =
-        IntStream.range(0, 2).allMatch(site -> isPurged(new SiteOperator(sites, site), "erased"));
+    List<Value> positions =
+        IntStream.range(0, 2)
+            .mapToObj(site -> readStatus(sites, site, List.of()).get("position"))
+            .toList();
+    boolean isReported = arePurgedAfter(sites, positions);
 
     boolean isLogged = false;
     for (int count = 0; count < 100 && !isLogged; count++) {
@@ -183,6 +183,43 @@ final class PurgeScenarioTest {
     assertThat(isReported && isLogged)
         .as("whether a log gets the value after the reports")
         .isFalse();
+    new SiteOperator(sites, 0).waitUntil(_ -> arePurgedAfter(sites, positions));
+    assertThat(sites.cluster.getNodes(0)).noneMatch(PurgeScenarioTest::hasMarkerInLog);
+  }
+
+  @Test
+  void siteAwaitsNoWriteOfARetiredSite() {
+    var sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
+    sites.isolate(1);
+    sites.call(1, WRITE);
+    for (int site = 0; site < 2; site++) {
+      sites.call(site, new Request.EraseRecord(TABLE, "erased", null));
+    }
+    sites.runSeconds(40);
+    List<Value> positions = List.of(readStatus(sites, 1, List.of()).get("position"));
+    assertThat(readStatus(sites, 0, List.of())).containsEntry("state", Value.of("purged"));
+    assertThat(readStatus(sites, 0, positions))
+        .containsEntry("state", Value.of("purging"))
+        .containsEntry("awaits_writes", Value.TRUE);
+
+    var operator = new SiteOperator(sites, 0);
+    Value actors = operator.execute("site.describe", Map.of("name", "site1")).get("actors");
+    operator.execute("site.retire", Map.of("name", "site1", "actors", actors));
+
+    operator.waitUntil(
+        _ -> readStatus(sites, 0, positions).get("state").equals(Value.of("purged")));
+  }
+
+  private static boolean arePurgedAfter(ScriptedCluster sites, List<Value> positions) {
+    return IntStream.range(0, 2)
+        .allMatch(
+            site -> readStatus(sites, site, positions).get("state").equals(Value.of("purged")));
+  }
+
+  private static Map<String, Value> readStatus(
+      ScriptedCluster sites, int site, List<Value> positions) {
+    return new SiteOperator(sites, site)
+        .execute("erasure.status", Map.of("table", TABLE, "key", "erased", "after", positions));
   }
 
   private byte[] openSnapshot() {

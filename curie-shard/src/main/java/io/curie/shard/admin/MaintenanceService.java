@@ -1,6 +1,8 @@
 package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -29,6 +31,7 @@ import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The administrative operations that move the rows of backups and report on erasures. */
 public record MaintenanceService(
-    SiteClient siteClient, SiteDirectory directory, CatalogCache catalogs) {
+    SiteClient siteClient, SiteDirectory directory, EpochService epochs, CatalogCache catalogs) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
   private static final String NOT_ERASED = "not_erased";
 
@@ -241,33 +244,52 @@ public record MaintenanceService(
     String source = arguments.contains("source") ? arguments.getString("source") : null;
     List<PartitionKey> sourceKeys =
         source == null ? List.of() : resolveKeys(source, List.of(key.key().getKey()));
+    List<VersionVector> after = decodePositions(arguments);
     findErasedKeys(
         keys,
         callback,
         erasedKeys -> {
           if (!erasedKeys.isEmpty()) {
-            checkPurge(key, new ReplicaRequest.CheckPurge(key), callback);
+            checkPurge(key, new ReplicaRequest.CheckPurge(key), after, callback);
           } else if (source == null) {
-            respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+            respondNotErased(key, callback);
           } else {
             findErasedKeys(
                 sourceKeys,
                 callback,
                 erasedInSource -> {
                   if (erasedInSource.isEmpty()) {
-                    respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+                    respondNotErased(key, callback);
                   } else {
                     catalogs.refresh(
-                        isCurrent -> purgeFormerValues(key, source, isCurrent, callback));
+                        isCurrent -> purgeFormerValues(key, source, isCurrent, after, callback));
                   }
                 });
           }
         });
   }
 
+  /** Decodes the argument {@code after}, which has the {@code position}s of earlier responses. */
+  private static List<VersionVector> decodePositions(AdminArguments arguments) {
+    if (!arguments.contains("after")) {
+      return List.of();
+    }
+    try {
+      return arguments.getStrings("after").stream()
+          .map(position -> VersionVector.decode(AdminArguments.openEncoded(position)))
+          .toList();
+    } catch (RuntimeException _) {
+      throw CurieException.invalidRequest("after must be an array of positions");
+    }
+  }
+
   /** Purges what the table of {@code key} has copied from {@code source}, if it holds no more. */
   private void purgeFormerValues(
-      PartitionKey key, String source, boolean isCatalogCurrent, Consumer<Response> callback) {
+      PartitionKey key,
+      String source,
+      boolean isCatalogCurrent,
+      List<VersionVector> after,
+      Consumer<Response> callback) {
     if (!isCatalogCurrent) {
       callback.accept(Scatter.createNoQuorumFailure(Partitioner.SYSTEM_PARTITION));
       return;
@@ -278,7 +300,7 @@ public record MaintenanceService(
     boolean isReused = state == CopyMark.State.FORMER;
     // A running copy may have checked the key before its erasure, and write it later.
     if (state == null || (state == CopyMark.State.RUNNING && catalog.findTable(table) != null)) {
-      respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+      respondNotErased(key, callback);
     } else {
       checkPurge(
           key,
@@ -287,19 +309,71 @@ public record MaintenanceService(
               isReused
                   ? catalog.getCopiedWrites(table, source).getSequences(key.partition())
                   : null),
+          after,
           callback);
     }
   }
 
+  /**
+   * Reports {@code purged} only if the site has applied the deltas up to {@code after}, because one
+   * that is still in transit may bring values of {@code key} into the logs. A site makes no delta
+   * of a key after its erasure, so the {@code position}s of all sites cover every such delta.
+   */
+  private void checkPurge(
+      PartitionKey key,
+      ReplicaRequest request,
+      List<VersionVector> after,
+      Consumer<Response> callback) {
+    Scatter.start(
+        siteClient,
+        key.partition(),
+        ReplicaReply.Sequences.class,
+        new ReplicaRequest.ReadSequences(RecordExecutor.getPartitions(List.of(key))),
+        reply -> {
+          VersionVector applied =
+              Objects.requireNonNull(reply.sequencesByPartition().get(key.partition()));
+          // A site that was rolled back or retired merges in neither direction.
+          boolean isMerging = !directory.getLayout().isRolledBack();
+          boolean awaitsWrites =
+              isMerging && !after.stream().map(this::omitClosedActors).allMatch(applied::covers);
+          VersionVector position = isMerging ? applied : VersionVector.EMPTY;
+          listPendingNodes(
+              key,
+              request,
+              nodeIds -> {
+                String state = nodeIds.isEmpty() && !awaitsWrites ? "purged" : "purging";
+                Map<String, Object> status = createStatus(state, nodeIds, key);
+                status.put("awaits_writes", awaitsWrites);
+                status.put("position", AdminArguments.encode(position::encode));
+                respond(status, callback);
+              },
+              () -> respondNotErased(key, callback));
+        },
+        callback);
+  }
+
+  private VersionVector omitClosedActors(VersionVector sequences) {
+    Epoch epoch = epochs.getLatestEpoch();
+    VersionVector result = sequences;
+    for (int actor : epoch == null ? List.<Integer>of() : epoch.closedActors()) {
+      result = result.with(actor, 0);
+    }
+    return result;
+  }
+
   /** Asks every node, because one that has no replica now may have had one. */
-  private void checkPurge(PartitionKey key, ReplicaRequest request, Consumer<Response> callback) {
+  private void listPendingNodes(
+      PartitionKey key,
+      ReplicaRequest request,
+      Consumer<Set<Integer>> onListed,
+      Runnable onValuesHeld) {
     int shardIndex = siteClient.environment().cluster().getShardIndex(key.partition());
     siteClient.broadcast(
         _ -> request,
         PURGE_CHECK_TIMEOUT,
         replies -> {
           if (replies.containsValue(new ReplicaReply.ValuesHeld())) {
-            respondWithStatus(NOT_ERASED, Set.of(), key, callback);
+            onValuesHeld.run();
             return;
           }
           Set<Integer> pendingNodeIds = new TreeSet<>();
@@ -310,15 +384,18 @@ public record MaintenanceService(
                   pendingNodeIds.remove(shard.node());
                 }
               });
-          String state = pendingNodeIds.isEmpty() ? "purged" : "purging";
-          respondWithStatus(state, pendingNodeIds, key, callback);
+          onListed.accept(pendingNodeIds);
         });
   }
 
-  private void respondWithStatus(
-      String state, Set<Integer> pendingNodeIds, PartitionKey key, Consumer<Response> callback) {
+  private void respondNotErased(PartitionKey key, Consumer<Response> callback) {
+    respond(createStatus(NOT_ERASED, Set.of(), key), callback);
+  }
+
+  private Map<String, Object> createStatus(
+      String state, Set<Integer> pendingNodeIds, PartitionKey key) {
     String table = key.key().getTable();
-    respond(
+    return new HashMap<>(
         Map.of(
             "state",
             state,
@@ -327,8 +404,7 @@ public record MaintenanceService(
             "copies",
             catalogs.get().listCopies(table),
             "possible_copies",
-            catalogs.get().listPossibleCopies(table)),
-        callback);
+            catalogs.get().listPossibleCopies(table)));
   }
 
   private void findErasedKeys(
