@@ -7,5 +7,5 @@
 - **Cost:** the originals of those files stay beside their copies. So further purges queue as before once the retained files exceed an eighth of the shard's values, and 256 MiB.
 - **Snapshots right after an erasure:** one that opens before the purge has deleted its rows keeps the backlog, the term history and the value files, since a RocksDB snapshot retains all column families. The waiting purge now has it frozen again on the present store,
   with the records that have changed since its pin set back from its former frame, as at its opening. That costs a second copy of the index leaves meanwhile, and up to 32 MiB of heap.
-- **What remains:** the snapshot keeps its frame, and the purge waits, if it has seen an erasure, a catch-up, a refill, a change of indexes or too many changes, or if a changed key's former values are being purged.
+- **What remains:** the snapshot keeps its frame, and the purge waits, if it has seen a catch-up, a refill, a change of indexes or too many changes, or if a changed key's former values are being purged.
 - **Tests:** `PurgeScenarioTest.queuedPurgeWaitsForNoSnapshotThatOpensAMinuteAfterItsErasure`, `purgeWaitsForNoSnapshotThatOpensRightAfterItsErasure`, `SnapshotScenarioTest.snapshotThatOpensRightAfterAnErasureOutlastsItsPurgeUnchanged`, `ValueFilesTest.purgeIgnoresTheReadersOfFilesThatWereRetiredLater`.

@@ -302,6 +302,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     PartitionView state = findState(partition);
     isPurgeCheckWaiting |= state != null && state.getRows().getPhase() != StagedRows.Phase.IDLE;
     return !services.purges().contains(partition, key)
+        && !services.snapshots().precedesErasure(partition, key)
         && (state == null
             ? get(partition) == null
             : services.records().get(partition, key).isErased() && state.hasNoPendingData(key));

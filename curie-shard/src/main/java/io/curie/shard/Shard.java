@@ -93,7 +93,9 @@ public final class Shard {
     work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     statusPacer = new StatusPacer(environment);
     purges = new PurgeQueue(store);
-    var snapshots = new ShardSnapshots(environment, records.getIndexes(), epochs);
+    var snapshots =
+        new ShardSnapshots(
+            environment, records.getIndexes(), epochs, () -> purges.countPartitions() > 0);
     var services =
         new ShardServices(
             environment,

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures in bulks, and writes to a record that is already purged. */
 final class PurgeScenarioTest {
@@ -140,9 +139,6 @@ final class PurgeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the snapshot keeps its files after a second erasure",
-      withExceptions = AssertionError.class)
   void purgeWaitsForNoSnapshotThatOpensBetweenTwoErasures() {
     script.call(0, WRITE);
     script.update(0, "second", Update.builder().set("status", "open"));

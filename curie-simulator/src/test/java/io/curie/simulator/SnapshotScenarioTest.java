@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,6 +163,33 @@ final class SnapshotScenarioTest {
     assertIndexAgrees(snapshot, records);
     erase(0, "k1");
     assertThat(findError(snapshot, get("k1"))).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void snapshotBetweenTwoErasuresHidesBothRecordsAndDelaysOnlyTheSecondPurge() {
+    writeRecords(0, "old", 40);
+    erase(0, "k3");
+    byte[] snapshot = openSnapshot(3600);
+    Map<String, RecordBody> records = new TreeMap<>(scan(snapshot));
+    erase(0, "k1");
+    records.remove("k1");
+    sites.update(0, "k2", Update.builder().set("status", "new"));
+    var operator = new SiteOperator(sites, 0);
+    Predicate<String> isPurged =
+        key ->
+            operator
+                .execute("erasure.status", Map.of("table", TABLE, "key", key))
+                .get("state")
+                .equals(Value.of("purged"));
+
+    sites.runSeconds(120);
+
+    assertThat(List.of("k1", "k3")).filteredOn(isPurged).containsExactly("k3");
+    assertThat(scan(snapshot)).hasSize(38).isEqualTo(records);
+    assertThat(findError(snapshot, get("k1"))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(findError(snapshot, COUNT)).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+    sites.call(0, new SnapshotRequest.Close(snapshot));
+    operator.waitUntil(_ -> isPurged.test("k1"));
   }
 
   private void eraseDuringSplit() {

@@ -57,10 +57,18 @@ final class ShardSnapshot {
   /** The number of store snapshots that were opened before the oldest one that this keeps. */
   private long storeSnapshotOrdinal;
 
+  /** Whether the shard had a pending purge at the first pin. */
+  private final boolean followsErasure;
+
   private boolean areFramesReplaceable = true;
   private boolean isReplacingFrames;
 
-  ShardSnapshot(Environment environment, IndexStore indexes, LongPredicate hasMemoryFor) {
+  ShardSnapshot(
+      Environment environment,
+      IndexStore indexes,
+      LongPredicate hasMemoryFor,
+      boolean followsErasure) {
+    this.followsErasure = followsErasure;
     scheduler = environment.scheduler();
     startNanos = environment.clock().getMonotonicNanos();
     this.indexes = indexes;
@@ -144,6 +152,14 @@ final class ShardSnapshot {
   /** Prevents {@link #replaceFrames}, after a change that it must not or cannot set back. */
   void retainFrames() {
     areFramesReplaceable = false;
+  }
+
+  /**
+   * Reports an erasure after the pin. A new frame would keep that record on the heap, and so delay
+   * its purge as well. It is therefore of use only to an earlier erasure.
+   */
+  void recordErasure() {
+    areFramesReplaceable &= followsErasure;
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots that a shard keeps. They are on its heap, so a restart loses them. */
@@ -29,10 +30,16 @@ public final class ShardSnapshots {
   private final Environment environment;
   private final IndexStore indexes;
   private final EpochService epochs;
+  private final BooleanSupplier hasPendingPurge;
   private final Map<Integer, PartitionState> liveReplicas = new TreeMap<>();
   private final Map<SnapshotId, ShardSnapshot> snapshots = new LinkedHashMap<>();
 
-  public ShardSnapshots(Environment environment, IndexStore indexes, EpochService epochs) {
+  public ShardSnapshots(
+      Environment environment,
+      IndexStore indexes,
+      EpochService epochs,
+      BooleanSupplier hasPendingPurge) {
+    this.hasPendingPurge = hasPendingPurge;
     this.environment = environment;
     this.indexes = indexes;
     this.epochs = epochs;
@@ -115,7 +122,10 @@ public final class ShardSnapshots {
     }
     ShardSnapshot snapshot =
         snapshots.computeIfAbsent(
-            id, _ -> new ShardSnapshot(environment, indexes, this::hasMemoryFor));
+            id,
+            _ ->
+                new ShardSnapshot(
+                    environment, indexes, this::hasMemoryFor, hasPendingPurge.getAsBoolean()));
     snapshot.addReplica(partition, getLiveReplica(partition), pin);
     if (liveReplicas.keySet().stream()
         .allMatch(other -> snapshot.findReplica(other) != null || !isBeforePin(id, other))) {
@@ -128,12 +138,19 @@ public final class ShardSnapshots {
     for (ShardSnapshot snapshot : snapshots.values()) {
       SnapshotReplica replica = snapshot.findReplica(partition);
       if (replica != null) {
-        snapshot.retainFrames();
+        snapshot.recordErasure();
         if (replica.recordErasure(key) > getMaxErasureCount()) {
           snapshot.removeReplica(partition);
         }
       }
     }
+  }
+
+  /** Returns whether a snapshot from before the erasure of {@code key} is still open. */
+  public boolean precedesErasure(int partition, RecordKey key) {
+    return snapshots.values().stream()
+        .map(snapshot -> snapshot.findReplica(partition))
+        .anyMatch(replica -> replica != null && replica.hasRecordedErasure(key));
   }
 
   /** See {@link ShardSnapshot#replaceFrames}. */

@@ -1,6 +1,7 @@
 package io.curie.partition.snapshot;
 
 import io.curie.control.api.Pin;
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -132,11 +133,20 @@ public final class SnapshotReplica implements RecordSource {
 
   /** Returns the number of erased records that it now remembers. */
   int recordErasure(RecordKey key) {
-    if (!erasedKeys.contains(key) && RecordStore.read(reader, partition, key).isPresent()) {
-      erasedKeys.add(key);
-      tablesWithErasures.add(key.getTable());
+    if (!erasedKeys.contains(key)) {
+      CrdtRecord atPin = RecordStore.read(reader, partition, key);
+      if (!atPin.isErased()) {
+        erasedKeys.add(key);
+      }
+      if (atPin.isPresent()) {
+        tablesWithErasures.add(key.getTable());
+      }
     }
     return erasedKeys.size();
+  }
+
+  boolean hasRecordedErasure(RecordKey key) {
+    return erasedKeys.contains(key);
   }
 
   void close() {
