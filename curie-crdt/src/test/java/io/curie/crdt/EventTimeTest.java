@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No message displaces or removes the value of one with a later event time. */
 final class EventTimeTest {
@@ -477,6 +478,15 @@ final class EventTimeTest {
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
     siteA.write(Mutation.DELETE, null);
     assertThat(siteA.record.pruneFloors((_, _) -> true).isEmpty()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a tombstone is pruned only once all sites have it")
+  void timesOfRemovedElementsAreBoundedWhileASiteIsUnreachable() {
+    IntStream.range(1, 1000).forEach(day -> send(siteA, day, builder().remove("lab", "v" + day)));
+    assertThat(siteA.record.pruneFloors((_, _) -> false).listStoredEntries())
+        .filteredOn(Counters::isElementTombstone)
+        .hasSize(ElementTombstones.MAX_ELEMENT_COUNT);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The time up to which site 0 claims to have the writes of site 1. */
 final class AsOfTest {
@@ -178,7 +179,19 @@ final class AsOfTest {
 
   @Test
   void twoFastClocksAmongFiveClaimNoWriteOfALaterSplit() {
-    sites = new ScriptedCluster(1, 5, Tuning.DEFAULT);
+    checkSplitAfterTwoFastClocks(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the clocks of most sites correct a time",
+      withExceptions = AssertionError.class)
+  void twoFastClocksAmongFourClaimNoWriteOfALaterSplit() {
+    checkSplitAfterTwoFastClocks(4);
+  }
+
+  private void checkSplitAfterTwoFastClocks(int siteCount) {
+    sites = new ScriptedCluster(1, siteCount, Tuning.DEFAULT);
     sites.runSeconds(3);
     List<SimulatedNode> fastNodes =
         Stream.of(0, 1).flatMap(site -> sites.cluster.getNodes(site).stream()).toList();

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Segments of the change feed, shared waits, and consumers that continue in another site. */
 final class FeedScenarioTest {
@@ -186,6 +187,26 @@ final class FeedScenarioTest {
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
     exact.readAllPages(1);
     assertThat(exact.records).isEqualTo(sites.scan(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the cursor continues until the retirement",
+      withExceptions = AssertionError.class)
+  void movedFeedIsRefusedOrCorrectsALostWriteBeforeTheRetirement() {
+    writeRecords(0, "replicated", 3);
+    sites.runSeconds(4);
+    sites.isolate(0);
+    writeRecords(0, "lost", 1);
+    var consumer = new Consumer(ANY_SITE);
+    consumer.readAllPages(0);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::wipe);
+    sites.runSeconds(60);
+
+    if (consumer.requestPage(1, 10) instanceof Response.ChangePage) {
+      consumer.readAllPages(1);
+      assertThat(consumer.records).isEqualTo(sites.scan(1));
+    }
   }
 
   @Test
