@@ -27,6 +27,7 @@ The journal named several behaviors as limits without saying whether a fix exist
 | Tombstones after a mass delete | An order of deletes that stopped their pruning is fixed. An independent tester then saw all 1,000,000 of a split pruned in 349 s. |
 | Tombstones after a rebuild | They wait for the retirement. Until then a salvage may bring a `keep` that the delete had not observed, and [nothing else shows the delete](tombstones.md). |
 | Branch histories | A disk image, a backup or a context of any age must be told from the present branch, and [an unknown id can be neither accepted nor refused](bugs/rollback-merges-silently.md). |
+| Times of removed set elements | Those beyond 256 are pruned only once all sites have them, like other floors with details. An earlier pruning was not tried. |
 | Discarded values | A retired site may rejoin with the opposite choice, and both values must then be listed. They go with their field. |
 
 ## Stalls in one step

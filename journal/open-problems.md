@@ -23,7 +23,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Limits with a fix left to try
 
-An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for the [delayed write](limits-of-the-fault-model.md#a-site-says-purged-before-a-concurrent-write-arrives), the [audit log](tls-and-audit.md#audit-log), a [form of 0.3.0](bugs/revert-misreads-version-4-history.md) and an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
+An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for the [audit log](tls-and-audit.md#audit-log), a [form of 0.3.0](bugs/revert-misreads-version-4-history.md) and an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
 
 - `as_of` can claim later writes if half of the sites' clocks are fast, and a feed that changes its site keeps a lost write until the retirement. [Each fix](limits-of-replication.md#times-and-feeds) costs freshness or availability.
 - A repeated import could reject a row if the history shows that its export was applied.
@@ -42,7 +42,7 @@ None of these has been reproduced with a control, and none has a test.
 
 ### Backups, history and reverts
 
-- Seen on real processes: the times of removed set elements grow while a site is unreachable, and each write of their record scans them. They outlive a delete, so an older `add` to the recreated record gets 412, but a delete that is reverted loses them.
+- Seen on real processes: the times of removed set elements outlive a delete, so an older `add` to the recreated record gets 412, but a delete that is reverted loses them.
 - Seen on real processes: the console's kind of discard always gets 412 for a counter that a retraction divides, and 8 of 496 copies of timed conflicts listed their hidden values in another order.
 - Seen once each: one of two parallel runs of `restore-table` exited with 1 although the copy was complete, and only a part of an oversized epoch with history became visible after the loss of its origin. A salvage does not say how many records a bad block made unreadable.
 - By the code, a nested or repeated rejoin drops the times of a counter's increments. `checkTwoJobsAmidResets` would miss a lost increment, and `checkValues` accepts additional numbers in a conflict.
