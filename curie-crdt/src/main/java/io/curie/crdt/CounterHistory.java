@@ -189,7 +189,8 @@ final class CounterHistory {
 
   /**
    * Returns whether a user may have entered the right number after a revert of format version 4,
-   * whose result could be wrong. That version stores a form like an increment.
+   * whose result could be wrong, or after the job's removal of the counter. That version stores a
+   * form like an increment.
    */
   boolean mayHaveBeenCorrected() {
     for (Step revert : history.listSteps(Role.REVERT)) {
@@ -200,7 +201,15 @@ final class CounterHistory {
         return true;
       }
     }
-    return false;
+    return changes.stream()
+        .filter(each -> each.step().existence == null && mayBeForm(each))
+        .filter(each -> each.slot().before().stream().noneMatch(Entry::isTotal))
+        .anyMatch(each -> followsUnblockedReset(each.step()));
+  }
+
+  private boolean followsUnblockedReset(Step step) {
+    return changes.stream()
+        .anyMatch(each -> unblockedResets.contains(each.slot()) && step.hasObserved(each.step()));
   }
 
   private static boolean mayBeForm(Change change) {

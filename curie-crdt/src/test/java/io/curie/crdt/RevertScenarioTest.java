@@ -587,9 +587,6 @@ final class RevertScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "format version 4 stores the form like an increment",
-      withExceptions = AssertionError.class)
   void keepsACounterThatAFormOfFormatVersion4HasCreatedAfterAnUnset() {
     east.isVersion4 = true;
     save(east, null, builder().set("name", "Ann").increment("count", 5), null);
