@@ -5,6 +5,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Value;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,7 +23,8 @@ import java.util.function.Predicate;
  * <p>No write can remove a floor. A revert replaces the tombstone by a higher floor without hashes.
  *
  * <pre>
- * value = varint(0, or 1 after a revert) bytes(list(long(hash of an element's term))) amount
+ * value   = varint(0, or 1 after a revert) bytes(details) amount
+ * details = list(long(hash of an element's term)) [long(id of the write's job)]
  * </pre>
  *
  * The amount is 0, or 1 plus the sequence of the writer's last change if the write changed nothing.
@@ -31,6 +33,10 @@ final class ElementTombstones {
   /** A record retains the tombstones of this many elements, those with the latest event times. */
   static final int MAX_ELEMENT_COUNT = 256;
 
+  private static final long NO_JOB_ID = 0;
+
+  private record JobRemoval(long jobId, ByteBuffer path, long hash) {}
+
   private ElementTombstones() {}
 
   /** Returns the tombstone of the {@code elements} of the set at {@code path}. */
@@ -38,7 +44,7 @@ final class ElementTombstones {
     List<Entry> retained = elements.subList(0, Math.min(elements.size(), MAX_ELEMENT_COUNT));
     return Entry.of(
         Counters.createElementTombstoneKey(path, stamp.dot()),
-        encodeValue(0, Lists.transform(retained, ElementTombstones::hashElement), 0),
+        encodeValue(0, Lists.transform(retained, ElementTombstones::hashElement), NO_JOB_ID, 0),
         stamp);
   }
 
@@ -46,8 +52,27 @@ final class ElementTombstones {
   static Entry addLastChange(Entry tombstone, long lastChange) {
     return Entry.of(
         tombstone.copyPrefix(tombstone.keyLength()),
-        encodeValue(0, listHashes(tombstone), lastChange + 1),
+        encodeValue(0, listHashes(tombstone), NO_JOB_ID, lastChange + 1),
         tombstone.stamp());
+  }
+
+  /** Returns {@code delta} with the id of {@code job} in each tombstone that it writes. */
+  static Delta addJob(Delta delta, String job) {
+    if (!delta.hasKind(EntryKey.COUNTER)
+        || delta.listEntries().stream().noneMatch(ElementTombstones::isEffective)) {
+      return delta;
+    }
+    long jobId = JobBases.computeJobId(job);
+    List<Entry> entries = new ArrayList<>(delta.listEntries());
+    entries.replaceAll(
+        entry ->
+            isEffective(entry)
+                ? Entry.of(
+                    entry.copyPrefix(entry.keyLength()),
+                    encodeValue(0, listHashes(entry), jobId, Counters.getAmount(entry).longValue()),
+                    entry.stamp())
+                : entry);
+    return delta.replaceContent(delta.listClearedPrefixes(), entries);
   }
 
   /** Returns the sequence of {@link #addLastChange}, if {@code floor} has one. */
@@ -60,27 +85,33 @@ final class ElementTombstones {
   static Entry createReplacement(Entry tombstone) {
     return Entry.of(
         tombstone.copyPrefix(tombstone.keyLength()),
-        encodeValue(1, List.of(), 0),
+        encodeValue(1, List.of(), NO_JOB_ID, 0),
         RevertPlan.UNTIMED_STAMP);
   }
 
   /** Returns a test of whether the set at {@code path} has lost an element after the time. */
   static Predicate<Value> matchRemoved(CrdtRecord record, byte[] path, long timeMillis) {
-    Set<Long> hashes = collectHashes(record, path, timeMillis + 1);
+    Set<Long> hashes = collectHashes(record, path, timeMillis + 1, /* includesJobs= */ true);
     return element -> !hashes.isEmpty() && hashes.contains(hashTerm(TermCodec.encode(element)));
   }
 
-  /** Returns the {@code elements} of the set at {@code path} without a tombstone since the time. */
+  /**
+   * Returns the {@code elements} of the set at {@code path} without a tombstone since the time.
+   * That of a job does not count, because a revert may replace it.
+   */
   static List<Entry> selectUnrecorded(
       CrdtRecord record, byte[] path, List<Entry> elements, long timeMillis) {
-    Set<Long> hashes = collectHashes(record, path, timeMillis);
+    Set<Long> hashes = collectHashes(record, path, timeMillis, /* includesJobs= */ false);
     return Entries.filter(elements, element -> !hashes.contains(hashElement(element)));
   }
 
-  private static Set<Long> collectHashes(CrdtRecord record, byte[] path, long firstMillis) {
+  private static Set<Long> collectHashes(
+      CrdtRecord record, byte[] path, long firstMillis, boolean includesJobs) {
     Set<Long> hashes = new HashSet<>();
     for (Entry tombstone : listEntries(record, Counters.createElementTombstonePrefix(path))) {
-      if (record.isPresent() && tombstone.stamp().getTimeMillis() >= firstMillis) {
+      if (record.isPresent()
+          && tombstone.stamp().getTimeMillis() >= firstMillis
+          && (includesJobs || getJobId(tombstone) == NO_JOB_ID)) {
         hashes.addAll(listHashes(tombstone));
       }
     }
@@ -110,11 +141,21 @@ final class ElementTombstones {
     }
     List<Entry> tombstones = Entries.filter(entries, ElementTombstones::isEffective);
     tombstones.sort(Comparator.comparing(Entry::stamp).reversed());
+    Set<JobRemoval> jobRemovals = new HashSet<>();
     for (int index = 0, count = 0;
         index < tombstones.size() && count < MAX_ELEMENT_COUNT;
         index++) {
-      retained.add(tombstones.get(index));
-      count += listHashes(tombstones.get(index)).size();
+      Entry tombstone = tombstones.get(index);
+      List<Long> hashes = listHashes(tombstone);
+      long jobId = getJobId(tombstone);
+      var path = ByteBuffer.wrap(tombstone.copyPrefix(tombstone.pathLength()));
+      // A job's repetition of a removal must not displace the tombstones of other elements.
+      if (jobId == NO_JOB_ID
+          || jobRemovals.addAll(
+              Lists.transform(hashes, hash -> new JobRemoval(jobId, path, hash)))) {
+        retained.add(tombstone);
+        count += hashes.size();
+      }
     }
     return retained;
   }
@@ -136,8 +177,17 @@ final class ElementTombstones {
     return Counters.readDetails(tombstone).readList(ByteReader::readLong);
   }
 
-  private static byte[] encodeValue(int version, List<Long> hashes, long amount) {
+  private static long getJobId(Entry tombstone) {
+    ByteReader details = Counters.readDetails(tombstone);
+    details.skip(details.readCount() * Long.BYTES);
+    return details.hasRemaining() ? details.readLong() : NO_JOB_ID;
+  }
+
+  private static byte[] encodeValue(int version, List<Long> hashes, long jobId, long amount) {
     var details = new ByteWriter().writeList(hashes, (hash, output) -> output.writeLong(hash));
+    if (jobId != NO_JOB_ID) {
+      details.writeLong(jobId);
+    }
     return Counters.appendDetails(
         new ByteWriter().writeVarLong(version), details.toByteArray(), BigInteger.valueOf(amount));
   }

@@ -65,7 +65,11 @@ public record RecordedWrite(
     }
     String job = mutation.author().job();
     if (job != null) {
-      deltas = deltas.stream().map(delta -> JobBases.keepForeignBases(delta, before, job)).toList();
+      deltas =
+          deltas.stream()
+              .map(delta -> JobBases.keepForeignBases(delta, before, job))
+              .map(delta -> ElementTombstones.addJob(delta, job))
+              .toList();
     }
     Dot last = deltas.getLast().getDot();
     var dot = new Dot(last.actor(), last.sequence() + 1);

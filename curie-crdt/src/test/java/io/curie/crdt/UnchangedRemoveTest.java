@@ -13,9 +13,9 @@ import io.curie.protocol.Update;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timed remove of an absent element leaves its time, but is no change of its record. */
 final class UnchangedRemoveTest {
@@ -61,16 +61,38 @@ final class UnchangedRemoveTest {
         .hasMessageContaining("require=unchanged");
   }
 
-  @Test
-  @ExpectedToFail("a remove leaves no tombstone beside a later one")
-  void keepsItsTimeAfterTheRevertOfALaterRemove() {
+  @ParameterizedTest
+  @CsvSource({",7", ",5", "other,7", "other,5"})
+  void keepsItsTimeAfterTheRevertOfALaterRemove(@Nullable String job, int revertedDay) {
     send(site.replica, 1, builder().set("name", "Ada"));
-    site.update("job", builder().remove("tags", "a").eventTime(getTime(7)));
-    removeElement(null, "a");
+    site.update("job", builder().remove("tags", "a").eventTime(getTime(revertedDay)));
+    removeElement(job, "a");
+    pruneFloors();
     site.revert("job");
 
     assertThat(send(site.replica, 1, builder().add("tags", "a")))
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(send(site.replica, 6, builder().add("tags", "a"))).isNull();
+  }
+
+  @Test
+  void repetitionsByAJobDisplaceNoOtherTime() {
+    send(site.replica, 1, builder().set("name", "Ada"));
+    send(site.replica, 2, builder().remove("tags", "b"));
+    for (int count = 0; count <= ElementTombstones.MAX_ELEMENT_COUNT; count++) {
+      removeElement("job", "a");
+    }
+    pruneFloors();
+
+    assertThat(send(site.replica, 1, builder().add("tags", "a", "b")))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(site.replica.record.getSizeBytes()).isLessThan(200);
+    site.revert("job");
+    assertThat(send(site.replica, 1, builder().add("tags", "a"))).isNull();
+  }
+
+  private void pruneFloors() {
+    site.replica.record = site.replica.record.pruneFloors((_, _) -> true);
   }
 
   private void removeElement(@Nullable String job, String element) {
