@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     lacks the job's increments
  * @param jobId 0 unless the base is one of the {@link JobBases}, or the assignment stands for one
  * @param fallback null unless an assignment stands for a job's base
- * @param restoredAmounts empty unless a revert has restored increments beside a retraction
+ * @param restoredAmounts empty unless a revert has restored increments, and in a context
  */
 record BaseTerms(
     List<Span> spans,

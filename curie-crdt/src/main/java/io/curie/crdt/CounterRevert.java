@@ -44,21 +44,12 @@ final class CounterRevert {
   private final byte[] path;
   private final List<Entry> current;
 
-  /** Those of the {@link Retractions} that the counter has without the job. */
-  private final List<Long> retractionTimes;
-
   private final List<Entry> removals = new ArrayList<>();
   private final List<Entry> additions = new ArrayList<>();
   private boolean isKept;
 
   /** Plans the slot of {@code changes}, whose entries in the record are {@code stored}. */
-  CounterRevert(
-      JobHistory history,
-      String job,
-      List<Change> changes,
-      List<Entry> stored,
-      List<Long> retractionTimes) {
-    this.retractionTimes = retractionTimes;
+  CounterRevert(JobHistory history, String job, List<Change> changes, List<Entry> stored) {
     this.history = history;
     this.job = job;
     path = changes.getFirst().slot().getPath();
@@ -623,7 +614,11 @@ final class CounterRevert {
         for (Span span : new Span(range.getRun(), lower, range.upper()).subtract(terms.spans())) {
           if (!counter.isCancelled(Range.of(path, span), subtractions)) {
             spans.add(span);
-            restoredAmounts.addAll(listRestoredAmounts(span, range.total(), subtractions));
+            restoredAmounts.addAll(
+                RestoredAmount.divideSpan(
+                    span,
+                    range.total(),
+                    part -> counter.sumForeignIncrements(Range.of(path, part), subtractions)));
           }
         }
       }
@@ -675,16 +670,5 @@ final class CounterRevert {
             fallback,
             restoredAmounts);
     return Counters.createRestored(path, amount, floors, sum, assignment.stamp());
-  }
-
-  private List<RestoredAmount> listRestoredAmounts(
-      Span span, Entry total, List<Subtraction> subtractions) {
-    return retractionTimes.isEmpty()
-        ? List.of()
-        : RestoredAmount.divideSpan(
-            span,
-            total,
-            retractionTimes,
-            part -> counter.sumForeignIncrements(Range.of(path, part), subtractions));
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.crdt.BaseTerms.Fallback;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.math.BigInteger;
@@ -58,8 +59,20 @@ final class IncrementTimes {
     return value.readBytes();
   }
 
-  /** Returns {@code entry} without its times, if it has any. */
+  /** Returns {@code entry} without the times of its own or its restored increments. */
   static Entry removeTimes(Entry entry) {
+    if (Counters.hasTerms(entry) && !Counters.isBase(entry)) {
+      BaseTerms terms = BaseTerms.of(entry).withRestoredAmounts(List.of());
+      Fallback fallback = terms.fallback();
+      return Counters.replaceTerms(
+          entry,
+          Counters.getAmount(entry),
+          Counters.listIncludedFloors(entry),
+          fallback == null
+              ? terms
+              : terms.withJob(terms.jobId(), fallback.mapAssignments(IncrementTimes::removeTimes)),
+          entry.stamp());
+    }
     return hasTimes(entry)
         ? Entry.of(
                 entry.copyPrefix(entry.keyLength()),

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * What the increments of {@code span} add to a revert's assignment. They lie on one side of each
- * retraction that the revert knew, so a {@link RetractedCounter} can divide that assignment.
+ * What the increments of {@code span} add to a revert's assignment. They form one segment of their
+ * run's {@link IncrementTimes}, so a {@link RetractedCounter} can divide that assignment.
  *
  * <pre>
  * restored amount = dot(run) point(lower) point(upper) varint(time) bytes(amount)
@@ -23,35 +23,21 @@ import java.util.function.Function;
  */
 record RestoredAmount(Span span, long timeMillis, BigInteger amount) {
   /**
-   * Divides {@code span}, which lies in the run of {@code total}, at the {@code retractionTimes}.
+   * Divides {@code span}, which lies in the run of {@code total}, at the ends of its segments.
    *
    * @param sumIncrements returns the amount of a part of {@code span}
    */
   static List<RestoredAmount> divideSpan(
-      Span span,
-      Entry total,
-      List<Long> retractionTimes,
-      Function<Span, BigInteger> sumIncrements) {
-    List<Segment> segments = new ArrayList<>();
-    for (Segment segment : IncrementTimes.listSegments(total)) {
-      if (segment.end().sequence() <= span.lower().sequence()) {
-        continue;
-      }
-      boolean continues =
-          !segments.isEmpty()
-              && retractionTimes.stream()
-                  .noneMatch(segments.getLast().mergeWith(segment)::spansTime);
-      segments.add(continues ? segments.removeLast().mergeWith(segment) : segment);
-      if (segment.end().sequence() >= span.upper().sequence()) {
-        break;
-      }
-    }
+      Span span, Entry total, Function<Span, BigInteger> sumIncrements) {
     List<RestoredAmount> amounts = new ArrayList<>();
     RunPoint lower = span.lower();
-    for (Segment segment : segments) {
-      var part = new Span(span.run(), lower, segment.end().min(span.upper()));
-      amounts.add(new RestoredAmount(part, segment.lastMillis(), sumIncrements.apply(part)));
-      lower = part.upper();
+    for (Segment segment : IncrementTimes.listSegments(total)) {
+      RunPoint upper = segment.end().min(span.upper());
+      if (lower.sequence() < upper.sequence()) {
+        var part = new Span(span.run(), lower, upper);
+        amounts.add(new RestoredAmount(part, segment.lastMillis(), sumIncrements.apply(part)));
+        lower = upper;
+      }
     }
     return amounts;
   }

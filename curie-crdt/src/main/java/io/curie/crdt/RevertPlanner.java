@@ -265,8 +265,7 @@ public final class RevertPlanner {
     Slot slot = changes.getFirst().slot();
     List<Entry> current = reader.list(key);
     if (slot.getKind() == EntryKey.COUNTER) {
-      List<Long> retractionTimes = Retractions.listTimes(this::listAllVersions, slot.getPath());
-      var counter = new CounterRevert(history, job, changes, current, retractionTimes);
+      var counter = new CounterRevert(history, job, changes, current);
       removals.addAll(counter.listRemovals());
       additions.addAll(counter.listAdditions());
       if (counter.isKept()) {
@@ -310,15 +309,6 @@ public final class RevertPlanner {
               .map(element::withStamp)
               .orElse(element));
     }
-  }
-
-  /** Returns the entries that the slot {@code key} has, or had before a write of the job. */
-  private List<Entry> listAllVersions(byte[] key) {
-    Set<Entry> entries = new TreeSet<>(reader.list(key));
-    history.getChangesBySlot().getOrDefault(key, List.of()).stream()
-        .filter(change -> change.step().role == Role.JOB)
-        .forEach(change -> entries.addAll(change.slot().before()));
-    return Entries.filter(List.copyOf(entries), entry -> !history.isJobEntry(entry));
   }
 
   /** Returns the entries of one slot that an earlier revert has restored, and so replaced. */

@@ -196,10 +196,13 @@ final class RetractedCounterTest {
   @ValueSource(strings = {"lab", "lab.result"})
   void revertRestoresTheDividedCounter(String name) {
     Seeds.runEach(
-        800, seed -> checkRevert(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L)));
+        800, seed -> {
+        for (boolean isRetractionLate : List.of(false, true)) {
+        checkRevert(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L), isRetractionLate);
+        }});
   }
 
-  private static void checkRevert(FieldPath path, Random random) {
+  private static void checkRevert(FieldPath path, Random random, boolean isRetractionLate) {
     var sites = new HistoryReplica[] {new HistoryReplica(0), new HistoryReplica(1)};
     String name = path.toString();
     if (random.nextInt(4) == 0) {
@@ -217,8 +220,15 @@ final class RetractedCounterTest {
     }
     HistoryReplica site = sites[0];
     site.converge(sites[1]);
+    Replica twin = site.replica.copy();
+    retract(twin);
+    Value expected = readValue(twin, path);
+    if (isRetractionLate) {
+      site.write("early", Mutation.of(builder().unset(name).build()), site.replica.getContext());
+      site.revert("early");
+    }
     retract(site.replica);
-    Value expected = readValue(site.replica, path);
+    assertThat(readValue(site.replica, path)).isEqualTo(expected);
 
     for (String job : List.of("second", "third")) {
       Mutation mutation =
@@ -245,7 +255,6 @@ final class RetractedCounterTest {
   }
 
   @Test
-  @ExpectedToFail("a revert stores the times of increments only beside a retraction")
   void retractionThatArrivesAfterARevertHidesTheEarlierIncrements() {
     var site = new HistoryReplica(0);
     send(site.replica, 1, builder().increment("lab", 100));
@@ -255,6 +264,19 @@ final class RetractedCounterTest {
     retract(site.replica);
 
     assertThat(readValue(site.replica, LAB)).isEqualTo(Value.of(1));
+  }
+
+  @Test
+  void contextHasNoTimesOfRestoredIncrements() {
+    var site = new HistoryReplica(0);
+    IntStream.range(0, 20).forEach(day -> send(site.replica, day, builder().increment("lab", 1)));
+    site.update("job", builder().unset("lab"));
+    site.revert("job");
+
+    byte[] prefix = EntryKey.appendKind(EntryKey.encodePath(LAB), EntryKey.COUNTER);
+    assertThat(site.replica.getContext().listCounterEntries(prefix))
+        .isNotEmpty()
+        .allMatch(entry -> entry.getLength() < 100);
   }
 
   @Test
