@@ -106,6 +106,11 @@ record Field(List<Entry> entries, int pathLength) {
         ordersTypes |= entry.stamp().ordersTypes();
       }
     }
+    // The last increment of a run need not be its latest one.
+    for (Entry total : Entries.filter(entries, IncrementTimes::hasTimes)) {
+      Subtraction.listRemainingSegments(total, Entries.selectPrefix(entries, Slot.getKey(total)))
+          .forEach(each -> latestByKind.merge(getValueKind(total), each.lastMillis(), Math::max));
+    }
     List<Integer> kinds = new ArrayList<>(latestByKind.keySet());
     if (ordersTypes) {
       kinds.sort(Comparator.comparing(latestByKind::get, Comparator.reverseOrder()));

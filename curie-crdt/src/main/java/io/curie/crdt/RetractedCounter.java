@@ -51,7 +51,8 @@ final class RetractedCounter {
     if (!hasEarlierWrite && !hasUndividedRun) {
       return Extent.NONE;
     }
-    if (Subtraction.omitCancelledTotals(counter).stream().noneMatch(this::isLater)) {
+    if (Subtraction.omitCancelledTotals(counter).stream().noneMatch(this::isLater)
+        && counter.stream().filter(IncrementTimes::hasTimes).noneMatch(this::isLater)) {
       return Extent.ALL;
     }
     return hasEarlierWrite ? Extent.PART : Extent.NONE;
@@ -78,7 +79,7 @@ final class RetractedCounter {
       return false;
     }
     return Counters.isContinuable(entry)
-        ? IncrementTimes.listSegments(entry).stream()
+        ? Subtraction.listRemainingSegments(entry, counter).stream()
             .anyMatch(segment -> segment.lastMillis() >= timeMillis)
         : entry.stamp().getTimeMillis() >= timeMillis;
   }
@@ -180,13 +181,7 @@ final class RetractedCounter {
 
   /** Returns whether one part may cancel increments on both sides of {@code point}. */
   private static boolean isInPart(RunPoint point, List<Subtraction> subtractions) {
-    return subtractions.stream()
-        .anyMatch(
-            each ->
-                each.firstSequence() <= point.sequence()
-                    && point.sequence() < each.getLastSequence()
-                    && each.parts().stream()
-                        .noneMatch(part -> part.sequence() == point.sequence()));
+    return subtractions.stream().anyMatch(each -> each.mayHavePartAcross(point.sequence()));
   }
 
   /** Returns the sum of the uncancelled increments after {@code lower} and up to {@code upper}. */

@@ -1,9 +1,11 @@
 package io.curie.crdt;
 
 import com.google.common.hash.Hashing;
+import io.curie.crdt.IncrementTimes.Segment;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -95,8 +97,7 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
     return !isFromRejoin()
         && appliesTo(other.run)
         && other.firstSequence <= getLastSequence()
-        && (parts.getFirst().sequence != firstSequence
-            || parts.stream().anyMatch(part -> part.distance == 0));
+        && mayHaveMergedParts();
   }
 
   /** Decodes an entry that {@link Counters#isSubtraction}. */
@@ -170,7 +171,9 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
 
   /**
    * Returns {@code entries} without the totals whose last increment is cancelled. Such a total has
-   * the job's time, and its subtraction has the time that the run had before.
+   * the job's time, and its subtraction has the time that the run had before. That may be the time
+   * of another reverted job, so the result's subtractions are no later than their runs' remaining
+   * increments.
    */
   static List<Entry> omitCancelledTotals(List<Entry> entries) {
     List<Dot> cancelled =
@@ -179,15 +182,105 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
             .map(Subtraction::of)
             .map(each -> new Dot(each.run.actor(), each.getLastSequence()))
             .toList();
-    return cancelled.isEmpty()
-        ? entries
-        : Entries.filter(
-            entries,
+    if (cancelled.isEmpty()) {
+      return entries;
+    }
+    return entries.stream()
+        .filter(
             entry ->
                 !entry.isTotal()
                     || !Counters.isContinuable(entry)
                     || cancelled.stream()
-                        .noneMatch(dot -> BaseTerms.isSameDot(dot, entry.getDot())));
+                        .noneMatch(dot -> BaseTerms.isSameDot(dot, entry.getDot())))
+        .map(
+            entry ->
+                entry.isTotal() && Counters.isSubtraction(entry)
+                    ? limitTime(entry, entries)
+                    : entry)
+        .toList();
+  }
+
+  private static Entry limitTime(Entry subtraction, List<Entry> entries) {
+    List<Entry> counter =
+        Entries.filter(
+            entries, each -> each.hasCommonPrefix(subtraction, subtraction.pathLength() + 1));
+    Subtraction decoded = of(subtraction);
+    Stamp stamp = subtraction.stamp();
+    long timeMillis =
+        counter.stream()
+            .filter(each -> each.isTotal() && Counters.isContinuable(each))
+            .filter(total -> decoded.appliesTo(Counters.getRun(total)))
+            .flatMap(total -> listRemainingSegments(total, counter).stream())
+            .mapToLong(Segment::lastMillis)
+            .max()
+            .orElse(0);
+    return timeMillis < stamp.getTimeMillis()
+        ? subtraction.withStamp(
+            new Stamp(stamp.dot(), (stamp.timestampMillis() & ~Stamp.TIME_MASK) | timeMillis))
+        : subtraction;
+  }
+
+  /**
+   * Returns the segments of {@code total} of which an increment may still count in the entries of
+   * its {@code counter}.
+   */
+  static List<Segment> listRemainingSegments(Entry total, List<Entry> counter) {
+    List<Segment> segments = IncrementTimes.listSegments(total);
+    List<Subtraction> subtractions =
+        listEffective(counter).stream()
+            .filter(each -> each.appliesTo(Counters.getRun(total)))
+            .toList();
+    if (subtractions.isEmpty()) {
+      return segments;
+    }
+    List<Segment> remaining = new ArrayList<>();
+    RunPoint lower =
+        counter.stream()
+            .filter(each -> each.isFloor() && Counters.isSameRun(each, total))
+            .map(RunPoint::of)
+            .reduce(RunPoint.START, RunPoint::max);
+    for (Segment segment : segments) {
+      if (lower.sequence() < segment.end().sequence()) {
+        if (!cancelsRange(subtractions, lower, segment.end())) {
+          remaining.add(segment);
+        }
+        lower = segment.end();
+      }
+    }
+    return remaining;
+  }
+
+  /** Returns whether no increment after {@code lower} and up to {@code upper} counts. */
+  private static boolean cancelsRange(
+      List<Subtraction> subtractions, RunPoint lower, RunPoint upper) {
+    long distance = 0;
+    BigInteger amount = upper.amount().subtract(lower.amount());
+    for (Subtraction subtraction : subtractions) {
+      if (subtraction.mayHavePartAcross(lower.sequence())) {
+        return false;
+      }
+      for (Part part : subtraction.parts) {
+        if (lower.sequence() < part.sequence && part.sequence <= upper.sequence()) {
+          distance += part.distance;
+          amount = amount.add(part.amount);
+        }
+      }
+    }
+    return distance == upper.sequence() - lower.sequence() && amount.signum() == 0;
+  }
+
+  /** Returns whether one part may cancel increments both up to and after {@code sequence}. */
+  boolean mayHavePartAcross(long sequence) {
+    return firstSequence <= sequence
+        && sequence < getLastSequence()
+        && parts.stream().noneMatch(part -> part.sequence == sequence)
+        && mayHaveMergedParts();
+  }
+
+  /** Returns whether a part has several increments or no distance. */
+  private boolean mayHaveMergedParts() {
+    return parts.getFirst().sequence != firstSequence
+        || parts.stream().anyMatch(part -> part.distance == 0);
   }
 
   /** Returns the subtractions among a counter's {@code entries} that count. */

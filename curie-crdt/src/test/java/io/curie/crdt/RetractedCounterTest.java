@@ -196,10 +196,13 @@ final class RetractedCounterTest {
   @ValueSource(strings = {"lab", "lab.result"})
   void revertRestoresTheDividedCounter(String name) {
     Seeds.runEach(
-        800, seed -> {
-        for (boolean isRetractionLate : List.of(false, true)) {
-        checkRevert(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L), isRetractionLate);
-        }});
+        800,
+        seed -> {
+          for (boolean isRetractionLate : List.of(false, true)) {
+            checkRevert(
+                FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L), isRetractionLate);
+          }
+        });
   }
 
   private static void checkRevert(FieldPath path, Random random, boolean isRetractionLate) {
@@ -280,7 +283,6 @@ final class RetractedCounterTest {
   }
 
   @Test
-  @ExpectedToFail("the subtraction of the second job has the time of the first job's increment")
   void revertsOfAllLaterIncrementsDisplayTheRetraction() {
     var site = new HistoryReplica(0);
     send(site.replica, 3, builder().increment("lab", 1));
@@ -289,6 +291,74 @@ final class RetractedCounterTest {
     site.update("second", builder().increment("lab", 100).eventTime(getTime(9)));
     site.revert("second");
     site.revert("first");
+
+    assertThat(readValue(site.replica, LAB)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void revertsOfTwoJobsDisplayTheLaterIncrementsOfOthers(String name) {
+    Seeds.runEach(
+        1500, seed -> checkTwoJobs(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L)));
+  }
+
+  private static void checkTwoJobs(FieldPath path, Random random) {
+    var sites = new HistoryReplica[] {new HistoryReplica(0), new HistoryReplica(1)};
+    List<String> jobs = List.of("first", "second");
+    long laterSum = 0;
+    for (int index = random.nextInt(8); index >= 0; index--) {
+      int day = random.nextInt(10);
+      String job = random.nextInt(3) == 0 ? null : jobs.get(random.nextInt(jobs.size()));
+      Update update =
+          builder().increment(path.toString(), 1L << index).eventTime(getTime(day)).build();
+      sites[random.nextInt(2)].write(job, Mutation.of(update, Protection.TYPES));
+      laterSum += day >= RETRACTION_DAY && job == null ? 1L << index : 0;
+    }
+    sites[0].converge(sites[1]);
+    if (random.nextBoolean()) {
+      retract(sites[0].replica);
+    }
+    for (String job : jobs) {
+      HistoryReplica site = sites[random.nextInt(2)];
+      if (site.hasWriteOf(job)) {
+        site.revert(job);
+      }
+      if (random.nextBoolean()) {
+        sites[0].converge(sites[1]);
+      }
+    }
+    sites[0].converge(sites[1]);
+    retract(sites[0].replica);
+
+    assertThat(readValue(sites[0].replica, path))
+        .isEqualTo(laterSum == 0 ? null : Value.of(laterSum));
+    assertReadsAgree(sites[0].replica, LAB);
+  }
+
+  @Test
+  void revertHidesNoIncrementThatAnOlderMessageFollows() {
+    var site = new HistoryReplica(0);
+    site.update("job", builder().increment("lab", 100).eventTime(getTime(9)));
+    send(site.replica, 7, builder().increment("lab", 1));
+    send(site.replica, 2, builder().increment("lab", 10));
+    site.revert("job");
+    retract(site.replica);
+
+    assertThat(readValue(site.replica, LAB)).isEqualTo(Value.of(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restored assignment keeps the time of an increment that is cancelled later",
+      withExceptions = AssertionError.class)
+  void revertOfRestoredLaterIncrementsDisplaysTheRetraction() {
+    var site = new HistoryReplica(0);
+    send(site.replica, 3, builder().increment("lab", 1));
+    site.update("first", builder().increment("lab", 10).eventTime(getTime(8)));
+    site.update("second", builder().unset("lab"));
+    site.revert("second");
+    site.revert("first");
+    retract(site.replica);
 
     assertThat(readValue(site.replica, LAB)).isNull();
   }
