@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * observed it discard it, or while one does and all of them keep a common value. A resolution is
  * dropped when a later one has observed it, or when nothing that it observed remains. Both
  * conditions are permanent, so every delivery order gives one result.
+ *
+ * <p>A {@linkplain TimedBlanks blank} that only edits have discarded stays visible while it
+ * retracts a value that those edits had not received.
  */
 final class ResolutionMerge {
   private record Choice(Entry entry, Resolution resolution) {}
@@ -33,6 +37,7 @@ final class ResolutionMerge {
 
   private final Map<ByteBuffer, List<Run>> totalsByPath = new HashMap<>();
   private final Map<ByteBuffer, List<Choice>> choicesByPath = new HashMap<>();
+  private final Map<Entry, List<Entry>> editsByBlank = new TreeMap<>();
   private final List<Entry> visible = new ArrayList<>();
   private final NavigableSet<Entry> suppressed = new TreeSet<>();
 
@@ -59,6 +64,18 @@ final class ResolutionMerge {
       }
     }
     runs.forEach(run -> addEntry(run.entry, run.floor));
+    List<Entry> retractions = new ArrayList<>();
+    editsByBlank.forEach(
+        (blank, edits) -> {
+          if (TimedBlanks.retractsConcurrentValue(blank, edits, visible)) {
+            retractions.add(blank);
+          }
+        });
+    if (!retractions.isEmpty()) {
+      retractions.forEach(suppressed::remove);
+      visible.addAll(retractions);
+      visible.sort(null);
+    }
   }
 
   List<Entry> getVisibleEntries() {
@@ -95,6 +112,10 @@ final class ResolutionMerge {
       return;
     }
     suppressed.addAll(run);
+    if (TimedBlanks.isTimedBlank(entry)
+        && discards.stream().allMatch(choice -> TimedBlanks.isEdit(choice.resolution))) {
+      editsByBlank.put(entry, discards.stream().map(Choice::entry).toList());
+    }
     if (entry.isTotal()) {
       Entry derivedFloor = deriveFloor(entry, discards);
       if (Counters.getLastSequence(derivedFloor) < entry.getDot().sequence()) {

@@ -134,6 +134,17 @@ final class Retractions {
                     group -> new RetractedCounter(group, timeMillis).getExtent() == Extent.PART));
   }
 
+  /** Returns whether a retraction at the time would hide any of the sorted {@code entries}. */
+  static boolean containsEarlier(List<Entry> entries, long timeMillis) {
+    return entries.stream()
+            .filter(entry -> entry.getKind() != EntryKey.COUNTER)
+            .anyMatch(entry -> entry.stamp().getTimeMillis() < timeMillis)
+        || groupSetsAndCounters(
+                Entries.filter(entries, entry -> entry.getKind() == EntryKey.COUNTER))
+            .stream()
+            .anyMatch(group -> new RetractedCounter(group, timeMillis).getExtent() != Extent.NONE);
+  }
+
   /** Returns the sorted {@code entries} without the elements and increments before the time. */
   static List<Entry> omitEarlier(List<Entry> entries, long timeMillis) {
     List<Entry> later = Entries.filter(entries, Field::canHide);

@@ -58,7 +58,30 @@ record SuppressedEntries(List<Entry> entries) {
     }
     return delta.applyTo(entries, List.of()).size() < entries.size()
         || delta.hasKind(EntryKey.COUNTER)
-        || !retainsAllResolutions();
+        || !retainsAllResolutions()
+        || mayChangeBlank(delta);
+  }
+
+  /**
+   * Returns whether {@code delta} may change the result of {@link
+   * TimedBlanks#retractsConcurrentValue}.
+   */
+  private boolean mayChangeBlank(Delta delta) {
+    long timeMillis = delta.getTimestampMillis() & Stamp.TIME_MASK;
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.isResolution()
+                    ? hasVisibleBlank(entry)
+                    : TimedBlanks.isTimedBlank(entry)
+                        && timeMillis < entry.stamp().getTimeMillis());
+  }
+
+  private boolean hasVisibleBlank(Entry entry) {
+    var resolution = Resolution.of(entry);
+    return TimedBlanks.isEdit(resolution)
+        && resolution.selectDiscarded(list(entry.copyPrefix(entry.pathLength()))).size()
+            < resolution.discarded().size();
   }
 
   /** Returns whether each resolution stays, whatever happens to the visible entries. */

@@ -82,6 +82,44 @@ final class TimedBlanks {
     return new Resolution(observed, discarded, List.of(), Set.of()).toBytes();
   }
 
+  /** Returns whether a {@code resolution} that discards a blank is that of {@link #clearField}. */
+  static boolean isEdit(Resolution resolution) {
+    return resolution.keptIds().isEmpty();
+  }
+
+  /**
+   * Returns whether the sorted {@code visible} entries have an earlier member, element or increment
+   * in the field of {@code blank}. The {@code edits} are the resolutions that have discarded the
+   * blank, and whose writes have removed all such values that they had received.
+   */
+  static boolean retractsConcurrentValue(Entry blank, List<Entry> edits, List<Entry> visible) {
+    long timeMillis = blank.stamp().getTimeMillis();
+    List<Entry> values =
+        Entries.filter(
+            Entries.selectPrefix(visible, blank.copyPrefix(blank.pathLength())),
+            entry ->
+                entry.getKindAt(blank.pathLength()) != EntryKey.REGISTER
+                    && (entry.isFloor()
+                        || (entry.isTotal() && Counters.isSubtraction(entry))
+                        || !mayFollowEdit(entry, edits, timeMillis)));
+    return Retractions.containsEarlier(Entries.removeOrphanFloors(values), timeMillis);
+  }
+
+  /**
+   * A later message without a context has no earlier event time than the blank, which has {@code
+   * timeMillis}. A later wall time can be earlier, because an event time may be ahead of the clock.
+   */
+  private static boolean mayFollowEdit(Entry entry, List<Entry> edits, long timeMillis) {
+    Dot dot = entry.isTotal() ? Counters.getRun(entry) : entry.getDot();
+    return edits.stream()
+            .map(Entry::getDot)
+            .anyMatch(edit -> edit.actor() == dot.actor() && edit.sequence() <= dot.sequence())
+        || (!entry.stamp().hasEventTime()
+            && !entry.stamp().ordersTypes()
+            && !IncrementTimes.hasTimes(entry)
+            && entry.stamp().getTimeMillis() >= timeMillis - Mutation.Timed.MAX_LEAD.toMillis());
+  }
+
   static List<Entry> listDiscarded(CrdtRecord record) {
     return Entries.filter(record.getSuppressedEntries().entries(), TimedBlanks::isTimedBlank);
   }

@@ -1,0 +1,138 @@
+package io.curie.crdt;
+
+import static io.curie.crdt.EventTimeTest.LAB;
+import static io.curie.crdt.EventTimeTest.assertReadsAgree;
+import static io.curie.crdt.EventTimeTest.copyByImport;
+import static io.curie.crdt.EventTimeTest.copyByReplay;
+import static io.curie.crdt.EventTimeTest.getTime;
+import static io.curie.crdt.EventTimeTest.send;
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.RecordBody.Candidate;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A timed null retracts concurrent earlier values, also after an edit in its own site. */
+final class DiscardedBlankTest {
+  enum Type {
+    MEMBERS,
+    SET,
+    COUNTER,
+    NESTED_COUNTER;
+
+    Update.Builder createEdit(int index) {
+      return switch (this) {
+        case MEMBERS -> builder().set("lab.m" + index, index);
+        case SET -> builder().add("lab", index);
+        case COUNTER -> builder().increment("lab", 1L << index);
+        case NESTED_COUNTER -> builder().increment("lab.result", 1L << index);
+      };
+    }
+
+    /** Returns the value of only the edits with {@code indexes}. */
+    Value computeValue(List<Integer> indexes) {
+      var site = new Replica(0);
+      indexes.forEach(index -> site.write(Mutation.of(createEdit(index).build()), null));
+      return indexes.isEmpty() ? Value.NULL : site.read().fields().get(LAB);
+    }
+  }
+
+  private final Replica east = new Replica(0);
+  private final Replica west = new Replica(1);
+
+  @ParameterizedTest
+  @EnumSource
+  void displaysOnlyTheLaterEditsForAnySiteAndOrder(Type type) {
+    Seeds.runEach(500, seed -> checkMessages(type, new Random(seed * 0x9E3779B97F4A7C15L)));
+  }
+
+  private static void checkMessages(Type type, Random random) {
+    var sites = new Replica[] {new Replica(0), new Replica(1), new Replica(2)};
+    List<Delta> deltas = new ArrayList<>();
+    boolean isConnected = random.nextBoolean();
+    List<Integer> laterIndexes = new ArrayList<>();
+    int retractionIndex = random.nextInt(4);
+    for (int index = 0; index < 7; index++) {
+      Replica site = sites[random.nextInt(sites.length)];
+      if (isConnected && random.nextInt(3) == 0) {
+        site.join(sites[random.nextInt(sites.length)]);
+      }
+      Update.Builder update =
+          index == retractionIndex ? builder().set("lab", null) : type.createEdit(index);
+      deltas.add(
+          site.write(
+              Mutation.of(update.eventTime(getTime(index)).build(), Protection.TYPES), null));
+      if (index > retractionIndex) {
+        laterIndexes.add(index);
+      }
+      assertReadsAgree(site, LAB);
+    }
+    var observer = new Replica(3);
+    if (isConnected) {
+      deltas.forEach(observer::receive);
+    } else {
+      // Without a join, the sites' deltas may arrive in any order of the sites.
+      int firstIndex = random.nextInt(sites.length);
+      IntStream.range(firstIndex, firstIndex + sites.length)
+          .map(index -> sites[index % sites.length].actor)
+          .forEach(
+              actor ->
+                  deltas.stream()
+                      .filter(delta -> delta.getDot().actor() == actor)
+                      .forEach(observer::receive));
+    }
+    Replica.converge(sites);
+
+    for (Replica site : List.of(sites[0], sites[1], sites[2], observer)) {
+      assertThat(site.read().fields().get(LAB)).isEqualTo(type.computeValue(laterIndexes));
+      assertThat(site.read()).isEqualTo(sites[0].read());
+      assertThat(site.record.getDigestWithFlags()).isEqualTo(sites[0].record.getDigestWithFlags());
+      assertReadsAgree(site, LAB);
+    }
+    assertThat(copyByImport(observer).readFields()).isEqualTo(observer.readFields());
+    assertThat(copyByReplay(observer).readFields()).isEqualTo(observer.readFields());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void discardOfTheNullDisplaysTheEarlierEditAgain(Type type) {
+    send(east, 1, type.createEdit(1));
+    send(west, 2, builder().set("lab", null));
+    send(west, 3, type.createEdit(3));
+    east.join(west);
+    List<String> ids =
+        east.read().conflicts().get(LAB).stream()
+            .filter(candidate -> candidate.value().equals(Value.NULL))
+            .map(Candidate::id)
+            .toList();
+
+    east.save(builder().discard(LAB, ids), east.getContext());
+    west.join(east);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 3)));
+    assertThat(west.read().conflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nullAheadOfTheClockHidesNoEditThatFollowsIt(Type type) {
+    Instant time = Instant.ofEpochMilli(east.clockMillis).plusSeconds(600);
+    east.write(
+        Mutation.of(builder().set("lab", null).eventTime(time).build(), Protection.TYPES), null);
+    east.write(Mutation.of(type.createEdit(1).build(), Protection.TYPES), null);
+    west.join(east);
+    west.write(Mutation.of(type.createEdit(2).build(), Protection.TYPES), null);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 2)));
+    assertThat(west.read().conflicts()).isEmpty();
+  }
+}
