@@ -462,7 +462,7 @@ final class CounterRevert {
       }
       Stamp stamp = combineStamps(selected);
       List<Stamp> existing =
-          Entries.filter(Subtraction.omitCancelledTotals(applyPlan(current)), Entry::isTotal)
+          Entries.filter(RestoredAmount.omitCancelledTimes(applyPlan(current)), Entry::isTotal)
               .stream()
               .map(Entry::stamp)
               .toList();
@@ -615,10 +615,7 @@ final class CounterRevert {
           if (!counter.isCancelled(Range.of(path, span), subtractions)) {
             spans.add(span);
             restoredAmounts.addAll(
-                RestoredAmount.divideSpan(
-                    span,
-                    range.total(),
-                    part -> counter.sumForeignIncrements(Range.of(path, part), subtractions)));
+                RestoredAmount.divideSpan(span, range.total(), counter, subtractions));
           }
         }
       }

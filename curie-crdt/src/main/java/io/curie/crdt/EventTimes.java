@@ -38,7 +38,7 @@ final class EventTimes {
             isVersion4
                 ? listVersion4Entries(reader, edit)
                 : listAffectedEntries(record, reader, edit);
-        if (Subtraction.omitCancelledTotals(entries).stream()
+        if (RestoredAmount.omitCancelledTimes(entries).stream()
             .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))) {
           throw createLateError();
         }

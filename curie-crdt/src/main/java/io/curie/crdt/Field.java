@@ -100,7 +100,7 @@ record Field(List<Entry> entries, int pathLength) {
     // Each kind is listed, even if none of its entries has a time that counts.
     Entries.filter(entries, entry -> !entry.isFloor())
         .forEach(entry -> latestByKind.put(getValueKind(entry), 0L));
-    for (Entry entry : Subtraction.omitCancelledTotals(entries)) {
+    for (Entry entry : RestoredAmount.omitCancelledTimes(entries)) {
       if (!entry.isFloor()) {
         latestByKind.merge(getValueKind(entry), entry.stamp().getTimeMillis(), Math::max);
         ordersTypes |= entry.stamp().ordersTypes();

@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.crdt.BaseTerms.Span;
+import io.curie.crdt.CounterHistory.Range;
 import io.curie.crdt.IncrementTimes.Segment;
 import io.curie.crdt.Subtraction.Part;
 import io.curie.protocol.ByteReader;
@@ -8,34 +9,36 @@ import io.curie.protocol.ByteWriter;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * What the increments of {@code span} add to a revert's assignment. They form one segment of their
  * run's {@link IncrementTimes}, so a {@link RetractedCounter} can divide that assignment.
  *
  * <pre>
- * restored amount = dot(run) point(lower) point(upper) varint(time) bytes(amount)
+ * restored amount = dot(run) point(lower) point(upper) varint(time) bytes(amount) byte(cancelled)
  * </pre>
  *
  * @param timeMillis that of the latest increment
  * @param amount the sum of the increments that no revert has cancelled
+ * @param isCancelled whether reverts have cancelled all of them, so that their time does not count
  */
-record RestoredAmount(Span span, long timeMillis, BigInteger amount) {
-  /**
-   * Divides {@code span}, which lies in the run of {@code total}, at the ends of its segments.
-   *
-   * @param sumIncrements returns the amount of a part of {@code span}
-   */
+record RestoredAmount(Span span, long timeMillis, BigInteger amount, boolean isCancelled) {
+  /** Divides {@code span}, which lies in the run of {@code total}, at the ends of its segments. */
   static List<RestoredAmount> divideSpan(
-      Span span, Entry total, Function<Span, BigInteger> sumIncrements) {
+      Span span, Entry total, CounterHistory counter, List<Subtraction> subtractions) {
     List<RestoredAmount> amounts = new ArrayList<>();
     RunPoint lower = span.lower();
     for (Segment segment : IncrementTimes.listSegments(total)) {
       RunPoint upper = segment.end().min(span.upper());
       if (lower.sequence() < upper.sequence()) {
         var part = new Span(span.run(), lower, upper);
-        amounts.add(new RestoredAmount(part, segment.lastMillis(), sumIncrements.apply(part)));
+        Range range = Range.of(total.copyPrefix(total.pathLength()), part);
+        amounts.add(
+            new RestoredAmount(
+                part,
+                segment.lastMillis(),
+                counter.sumForeignIncrements(range, subtractions),
+                counter.isCancelled(range, subtractions)));
         lower = upper;
       }
     }
@@ -50,21 +53,71 @@ record RestoredAmount(Span span, long timeMillis, BigInteger amount) {
   RestoredAmount applyPart(Dot run, Part part) {
     // A rejoin does not rename the run of the span.
     return BaseTerms.isSameDot(span.run(), run) && span.contains(span.run(), part.sequence())
-        ? new RestoredAmount(span, timeMillis, amount.add(part.amount()))
+        ? addAmount(part.amount())
         : this;
+  }
+
+  private RestoredAmount addAmount(BigInteger difference) {
+    BigInteger sum = amount.add(difference);
+    return new RestoredAmount(span, timeMillis, sum, sum.signum() == 0);
+  }
+
+  /**
+   * Returns {@code entries} without the times of cancelled increments. A revert has given the
+   * latest time of the restored ones to its increment of 0, and to an assignment that has no number
+   * of its own.
+   */
+  static List<Entry> omitCancelledTimes(List<Entry> entries) {
+    List<Entry> result = entries;
+    for (Entry assignment : Entries.filter(entries, Counters::hasTerms)) {
+      List<RestoredAmount> amounts = BaseTerms.of(assignment).restoredAmounts();
+      long remainingMillis =
+          amounts.stream()
+              .filter(each -> !each.isCancelled)
+              .mapToLong(RestoredAmount::timeMillis)
+              .max()
+              .orElse(0);
+      for (RestoredAmount cancelled : amounts) {
+        if (cancelled.timeMillis > remainingMillis) {
+          result = new ArrayList<>(result);
+          result.replaceAll(
+              entry ->
+                  entry.hasCommonPrefix(assignment, assignment.pathLength() + 1)
+                          && entry.stamp().getTimeMillis() == cancelled.timeMillis
+                          && hasRestoredTime(entry)
+                      ? entry.withStamp(entry.stamp().withTimeMillis(remainingMillis))
+                      : entry);
+        }
+      }
+    }
+    return Subtraction.omitCancelledTotals(result);
+  }
+
+  private static boolean hasRestoredTime(Entry entry) {
+    if (Counters.hasTerms(entry)) {
+      BaseTerms terms = BaseTerms.of(entry);
+      return !Counters.isBase(entry)
+          && terms.singleWrites().isEmpty()
+          && Counters.getAmount(entry).equals(sumAmounts(terms.restoredAmounts()));
+    }
+    return entry.isTotal()
+        && Counters.isContinuable(entry)
+        && Counters.getRun(entry).equals(entry.getDot())
+        && Counters.getAmount(entry).signum() == 0;
   }
 
   void encode(ByteWriter writer) {
     DotCodec.encode(span.run(), writer);
     span.lower().encode(writer);
     span.upper().encode(writer);
-    writer.writeVarLong(timeMillis).writeBytes(amount.toByteArray());
+    writer.writeVarLong(timeMillis).writeBytes(amount.toByteArray()).writeBoolean(isCancelled);
   }
 
   static RestoredAmount decode(ByteReader reader) {
     return new RestoredAmount(
         new Span(DotCodec.decode(reader), RunPoint.decode(reader), RunPoint.decode(reader)),
         reader.readVarLong(),
-        Counters.decodeAmount(reader));
+        Counters.decodeAmount(reader),
+        reader.readBoolean());
   }
 }

@@ -51,7 +51,7 @@ final class RetractedCounter {
     if (!hasEarlierWrite && !hasUndividedRun) {
       return Extent.NONE;
     }
-    if (Subtraction.omitCancelledTotals(counter).stream().noneMatch(this::isLater)
+    if (RestoredAmount.omitCancelledTimes(counter).stream().noneMatch(this::isLater)
         && counter.stream().filter(IncrementTimes::hasTimes).noneMatch(this::isLater)) {
       return Extent.ALL;
     }

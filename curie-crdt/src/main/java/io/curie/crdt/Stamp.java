@@ -23,6 +23,11 @@ record Stamp(Dot dot, long timestampMillis) implements Comparable<Stamp> {
     return timestampMillis & TIME_MASK;
   }
 
+  /** Returns a stamp with the same dot and flags. */
+  Stamp withTimeMillis(long timeMillis) {
+    return new Stamp(dot, (timestampMillis & ~TIME_MASK) | timeMillis);
+  }
+
   boolean ordersTypes() {
     return (timestampMillis & ORDERS_TYPES_BIT) != 0;
   }

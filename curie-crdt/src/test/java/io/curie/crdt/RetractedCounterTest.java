@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.Requirement;
@@ -19,8 +20,10 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,15 +159,27 @@ final class RetractedCounterTest {
   @ValueSource(strings = {"lab", "lab.result"})
   void retractionAmidALongRunHidesNoLaterIncrement(String name) {
     Replica site = createLongRetractedRun(name);
+    FieldPath path = FieldPath.parse(name);
+    long number = Objects.requireNonNull(readValue(site, path)).asLong();
 
-    assertThat(readValue(site, FieldPath.parse(name))).isIn(Value.of(100), Value.of(103));
+    assertThat(number).isIn(100L, 103L);
+    assertThat(site.read().conflicts().get(LAB)).extracting(Candidate::value).contains(Value.NULL);
     assertReadsAgree(site, LAB);
+    assertThat(send(site, 1, builder().increment(name, 1)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(send(site, 200, builder().increment(name, 1))).isNull();
+    assertThat(readValue(site, path)).isEqualTo(Value.of(number + 1));
+    site.update(builder().set("lab", 7));
+    assertThat(site.read().conflicts()).isEmpty();
   }
 
   @Test
   @ExpectedToFail("a run does not store the sum at each of its times")
   void retractionAmidALongRunHidesTheEarlierIncrements() {
-    assertThat(readValue(createLongRetractedRun("lab"), LAB)).isEqualTo(Value.of(100));
+    assertThat(
+            Stream.of("lab", "lab.result")
+                .map(name -> readValue(createLongRetractedRun(name), FieldPath.parse(name))))
+        .containsOnly(Value.of(100));
   }
 
   /** Returns a site with 3 increments before the retraction, and 100 since. */
@@ -299,10 +314,15 @@ final class RetractedCounterTest {
   @ValueSource(strings = {"lab", "lab.result"})
   void revertsOfTwoJobsDisplayTheLaterIncrementsOfOthers(String name) {
     Seeds.runEach(
-        1500, seed -> checkTwoJobs(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L)));
+        1500,
+        seed -> {
+          for (boolean isRestored : List.of(false, true)) {
+            checkTwoJobs(FieldPath.parse(name), new Random(seed * 0x9E3779B97F4A7C15L), isRestored);
+          }
+        });
   }
 
-  private static void checkTwoJobs(FieldPath path, Random random) {
+  private static void checkTwoJobs(FieldPath path, Random random, boolean isRestored) {
     var sites = new HistoryReplica[] {new HistoryReplica(0), new HistoryReplica(1)};
     List<String> jobs = List.of("first", "second");
     long laterSum = 0;
@@ -315,6 +335,11 @@ final class RetractedCounterTest {
       laterSum += day >= RETRACTION_DAY && job == null ? 1L << index : 0;
     }
     sites[0].converge(sites[1]);
+    if (isRestored) {
+      sites[0].update("third", builder().unset("lab"));
+      sites[0].revert("third");
+      sites[0].converge(sites[1]);
+    }
     if (random.nextBoolean()) {
       retract(sites[0].replica);
     }
@@ -348,9 +373,6 @@ final class RetractedCounterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restored assignment keeps the time of an increment that is cancelled later",
-      withExceptions = AssertionError.class)
   void revertOfRestoredLaterIncrementsDisplaysTheRetraction() {
     var site = new HistoryReplica(0);
     send(site.replica, 3, builder().increment("lab", 1));
