@@ -149,6 +149,7 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
     for (SingleWrite write : terms.singleWrites()) {
       if (cancelsSingleWrite(write.dot())) {
         amount = amount.subtract(write.amount());
+        restoredAmounts.replaceAll(each -> each.subtractNumber(write));
         // Another writer's copy of an idempotent increment then counts by itself.
         floors.removeIf(floor -> BaseTerms.isSameDot(Counters.getRun(floor), write.dot()));
         remaining.add(new SingleWrite(write.dot(), BigInteger.ZERO));

@@ -665,7 +665,11 @@ final class CounterRevert {
             cancelledSequences,
             terms.jobId(),
             fallback,
-            restoredAmounts);
+            RestoredAmount.applyBases(
+                restoredAmounts,
+                assignment,
+                terms,
+                counter.listForeignBases(resetRanges, _ -> false)));
     return Counters.createRestored(path, amount, floors, sum, assignment.stamp());
   }
 }

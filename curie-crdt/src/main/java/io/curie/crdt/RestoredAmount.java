@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.crdt.BaseTerms.SingleWrite;
 import io.curie.crdt.BaseTerms.Span;
 import io.curie.crdt.CounterHistory.Range;
 import io.curie.crdt.IncrementTimes.Segment;
@@ -55,6 +56,58 @@ record RestoredAmount(Span span, long timeMillis, BigInteger amount, boolean isC
     return BaseTerms.isSameDot(span.run(), run) && span.contains(span.run(), part.sequence())
         ? addAmount(part.amount())
         : this;
+  }
+
+  /** Returns this amount without the assigned number that has the dot of {@code write}. */
+  RestoredAmount subtractNumber(SingleWrite write) {
+    return isNumber()
+            && BaseTerms.isSameDot(span.run(), write.dot())
+            && write.amount().signum() != 0
+        ? addAmount(write.amount().negate())
+        : this;
+  }
+
+  /** Returns whether this is the assignment's own number, which has a span without increments. */
+  boolean isNumber() {
+    return span.lower().equals(span.upper());
+  }
+
+  /**
+   * A form's base keeps the number that it has read from an earlier retraction. So the {@code
+   * amounts} in that number get the base's time, and so does the number of their {@code
+   * assignment}.
+   *
+   * @param terms those of the {@code assignment}
+   */
+  static List<RestoredAmount> applyBases(
+      List<RestoredAmount> amounts, Entry assignment, BaseTerms terms, List<Entry> bases) {
+    List<RestoredAmount> result = new ArrayList<>(amounts);
+    for (Entry base : bases) {
+      BaseTerms read = BaseTerms.of(base);
+      boolean hasReadAssignment = read.containsSingleWrite(assignment.getDot());
+      if (hasReadAssignment && result.stream().noneMatch(RestoredAmount::isNumber)) {
+        Dot dot =
+            terms.singleWrites().isEmpty()
+                ? RevertPlan.UNTIMED_STAMP.dot()
+                : terms.singleWrites().getFirst().dot();
+        BigInteger number =
+            Counters.getAmount(assignment).subtract(sumAmounts(terms.restoredAmounts()));
+        if (number.signum() != 0) {
+          result.add(
+              new RestoredAmount(new Span(dot, RunPoint.START, RunPoint.START), 0, number, false));
+        }
+      }
+      long baseMillis = base.stamp().getTimeMillis();
+      result.replaceAll(
+          each ->
+              each.timeMillis < baseMillis
+                      && (each.isNumber()
+                          ? hasReadAssignment
+                          : each.span.subtract(read.spans()).isEmpty())
+                  ? new RestoredAmount(each.span, baseMillis, each.amount, each.isCancelled)
+                  : each);
+    }
+    return result;
   }
 
   private RestoredAmount addAmount(BigInteger difference) {

@@ -111,6 +111,9 @@ final class RetractedCounter {
         return;
       }
       stamp = new Stamp(stamp.dot(), timeMillis);
+      if (later.stream().anyMatch(RestoredAmount::isNumber)) {
+        floors = Counters.listIncludedFloors(assignment);
+      }
     }
     laterEntries.add(
         Counters.replaceTerms(assignment, amount, floors, terms.withRestoredAmounts(later), stamp));

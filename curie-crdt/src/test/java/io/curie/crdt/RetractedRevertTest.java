@@ -1,0 +1,87 @@
+package io.curie.crdt;
+
+import static io.curie.crdt.EventTimeTest.LAB;
+import static io.curie.crdt.EventTimeTest.assertReadsAgree;
+import static io.curie.crdt.EventTimeTest.getTime;
+import static io.curie.crdt.EventTimeTest.send;
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A revert restores what a field has displayed beside a concurrent timed null. */
+final class RetractedRevertTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void restoresTheNumberThatAFormHasEntered(String name) {
+    Seeds.runEach(1000, seed -> checkForms(FieldPath.parse(name), createRandom(seed)));
+  }
+
+  private static void checkForms(FieldPath path, Random random) {
+    var site = new HistoryReplica(0);
+    var other = new HistoryReplica(1);
+    String name = path.toString();
+    int count = random.nextInt(2, 7);
+    for (int index = 0; index < count; index++) {
+      HistoryReplica writer = random.nextBoolean() ? site : other;
+      setClock(writer, 2 * index);
+      long amount = 1L << index;
+      int choice = index == 0 ? 0 : random.nextInt(4);
+      Update.Builder update =
+          switch (choice) {
+            case 0 -> builder().increment(name, amount);
+            case 1 -> builder().set(name, amount);
+            default -> builder().form(Map.of(name, readValue(writer, path).asLong() + amount));
+          };
+      update.eventTime(getTime(2 * index));
+      writer.write(
+          null,
+          Mutation.of(update.build(), Protection.TYPES),
+          index == 0 ? null : writer.replica.getContext());
+      site.converge(other);
+    }
+    int day = 2 * random.nextInt(count) + 1;
+    var twin = new HistoryReplica(site.replica.copy());
+    retract(twin, day);
+    setClock(site, 20);
+    if (random.nextBoolean()) {
+      retract(site, day);
+    }
+
+    for (String job : new String[] {"first", "second"}) {
+      site.write(job, Mutation.of(builder().unset(name).build()), site.replica.getContext());
+      site.revert(job);
+      assertThat(site.revert(job).isChanged()).isFalse();
+    }
+    retract(site, day);
+
+    assertThat(readValue(site, path)).as("day=%d", day).isEqualTo(readValue(twin, path));
+    assertReadsAgree(site.replica, LAB);
+  }
+
+  private static Random createRandom(long seed) {
+    return new Random(seed * 0x9E3779B97F4A7C15L);
+  }
+
+  private static void setClock(HistoryReplica site, int day) {
+    site.replica.clockMillis = getTime(day).toEpochMilli();
+  }
+
+  private static void retract(HistoryReplica site, int day) {
+    var other = new Replica(2);
+    send(other, day, builder().set("lab", null));
+    site.replica.join(other);
+  }
+
+  private static @Nullable Value readValue(HistoryReplica site, FieldPath path) {
+    return site.read().fields().get(path);
+  }
+}
