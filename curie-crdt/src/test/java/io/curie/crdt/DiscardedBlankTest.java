@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timed null retracts concurrent earlier values, also after an edit in its own site. */
 final class DiscardedBlankTest {
@@ -134,5 +136,21 @@ final class DiscardedBlankTest {
 
     assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 2)));
     assertThat(west.read().conflicts()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an entry without an event time does not tell whether it followed the edit",
+      withExceptions = AssertionError.class)
+  void nullHidesARecentConcurrentEditWithoutAnEventTime() {
+    east.write(Mutation.of(Type.SET.createEdit(1).build(), Protection.TYPES), null);
+    west.clockMillis = east.clockMillis + 60_000;
+    Instant time = Instant.ofEpochMilli(west.clockMillis);
+    west.write(
+        Mutation.of(builder().set("lab", null).eventTime(time).build(), Protection.TYPES), null);
+    west.write(Mutation.of(Type.SET.createEdit(2).build(), Protection.TYPES), null);
+    west.join(east);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(Type.SET.computeValue(List.of(2)));
   }
 }
