@@ -26,7 +26,6 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for the [audit log](tls-and-audit.md#audit-log) and an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
 
 - `as_of` can claim later writes if half of the sites' clocks are fast, and a feed that changes its site keeps a lost write until the retirement. [Each fix](limits-of-replication.md#times-and-feeds) costs freshness or availability.
-- A repeated import could reject a row if the history shows that its export was applied.
 - A restricted token's feed could have one placeholder for each poll.
 - A discarded value could be dropped once all sites have the resolution, and no salvage can bring the opposite one.
 - Branch histories grow by 15 bytes for each leadership that writes, because a context or backup of any age may be compared with them. No bound is designed, so no test expects one.

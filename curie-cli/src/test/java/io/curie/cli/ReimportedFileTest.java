@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of edited exports and of corrected rejected rows. */
 final class ReimportedFileTest extends TransferFixture {
@@ -316,9 +315,6 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the record keeps no trace of the first import",
-      withExceptions = AssertionError.class)
   void repeatedImportDoesNotAddBackARemovedEdit() throws IOException {
     Table table = createTable("withdrawn");
     Path file = exportCase("withdrawn", "jsonl");
@@ -330,6 +326,49 @@ final class ReimportedFileTest extends TransferFixture {
 
     assertThat(execute("get withdrawn k").parseJson().at("/fields/symptoms"))
         .hasToString("[\"cough\",\"fever\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void repeatedImportRejectsAReplacedEditButNotThatOfANewExport(String format) throws IOException {
+    String name = "replaced-" + format;
+    Table table = createTable(name);
+    Path file = exportCase(name, format);
+    replaceInFile(file, "\"open\"", "\"closed\"");
+    execute("import " + name + " " + file).assertSuccess();
+    replaceInFile(file, "\"Leeds\"", "\"York\"");
+    execute("import " + name + " " + file).assertSuccess();
+    assertThat(execute("get " + name + " k").parseJson().at("/fields/town").asText())
+        .isEqualTo("York");
+    table.get("k").orElseThrow().edit().set("status", "open").save();
+    Map<String, RecordContent> expected = readTable(name);
+
+    execute("import " + name + " " + file).assertFailure(2, "an earlier import has written");
+    execute("import " + name + " " + file + " --skip status").assertSuccess();
+
+    assertThat(readTable(name)).isEqualTo(expected);
+    execute("export " + name + " " + file).assertSuccess();
+    replaceInFile(file, "\"open\"", "\"closed\"");
+    execute("import " + name + " " + file).assertSuccess();
+    assertThat(execute("get " + name + " k").parseJson().at("/fields/status").asText())
+        .isEqualTo("closed");
+  }
+
+  @Test
+  void importAfterItsRevertWritesTheEditsAgain() throws IOException {
+    execute("table create reverted --history-days 1").assertSuccess();
+    Path file = exportCase("reverted", "jsonl");
+    Map<String, RecordContent> exported = readTable("reverted");
+    replaceInFile(file, "\"open\"", "\"closed\"");
+    replaceInFile(file, "\"contacts\":2", "\"contacts\":3");
+    execute("import reverted " + file + " --job first").assertSuccess();
+    execute("revert reverted --job first").assertSuccess();
+    assertThat(readTable("reverted")).isEqualTo(exported);
+
+    execute("import reverted " + file + " --job second").assertSuccess();
+
+    assertThat(execute("get reverted k").parseJson().at("/fields").toString())
+        .contains("\"status\":\"closed\"", "\"contacts\":3");
   }
 
   @Test

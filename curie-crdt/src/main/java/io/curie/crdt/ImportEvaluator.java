@@ -139,7 +139,8 @@ public final class ImportEvaluator {
     }
     RecordContent stored = RecordContent.fromBody(renderBefore());
     var plan = new ImportPlan(row, stored);
-    var exported = new ExportedRow(plan, requireNonNull(row.export()), context, startDelta());
+    RecordImport.Export export = requireNonNull(row.export());
+    var exported = new ExportedRow(plan, export, context, startDelta());
     exported.planEdits();
     List<List<FieldEdit>> steps = plan.listSteps();
     // Only an increment can change a record that equals the row.
@@ -156,6 +157,12 @@ public final class ImportEvaluator {
     }
     if (exported.mayBeDeleted()) {
       throw new ImportRefusal(Outcome.DELETED, null);
+    }
+    if (!mutation.rules().isBeforeVersion5()) {
+      var edits = new ImportedEdits(export.id(), row.content(), stored, result);
+      edits.checkAreNew(before);
+      // A revert finds the hashes only in a write's last delta.
+      applyDelta(edits.buildDelta(startDelta(), getNextStamp()));
     }
     return hasLargerConflict(result, stored) ? Outcome.CONFLICTED : Outcome.UPDATED;
   }

@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -17,16 +19,26 @@ final class ImportRefusal extends RuntimeException {
   private final transient @Nullable FieldPath path;
 
   ImportRefusal(Outcome outcome, @Nullable FieldPath path) {
-    super(outcome.name(), null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this(outcome, path, "import is refused as " + outcome.name().toLowerCase(Locale.ROOT));
+  }
+
+  private ImportRefusal(Outcome outcome, @Nullable FieldPath path, String message) {
+    super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.outcome = outcome;
     this.path = path;
   }
 
+  /** Has no outcome of its own, which released clients could not decode. */
+  static ImportRefusal createForUndoneEdit(FieldPath path) {
+    return new ImportRefusal(
+        Outcome.FAILED,
+        path,
+        "an earlier import has written this edit of the export, and it was removed or replaced since");
+  }
+
   /** Omits the path, which may be patient data, because a partition stores a write's error. */
   CurieException toException() {
-    return new CurieException(
-        ErrorCode.PRECONDITION_FAILED,
-        "import is refused as " + outcome.name().toLowerCase(Locale.ROOT));
+    return new CurieException(ErrorCode.PRECONDITION_FAILED, requireNonNull(getMessage()));
   }
 
   ImportPreview toPreview(byte @Nullable [] before) {

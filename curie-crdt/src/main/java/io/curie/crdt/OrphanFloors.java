@@ -42,7 +42,7 @@ final class OrphanFloors {
   }
 
   private static Predicate<Entry> matchNeeded(CrdtRecord record, List<Entry> entries) {
-    Set<Entry> elementTombstones = ElementTombstones.selectRetained(entries);
+    Set<Entry> elementTombstones = ImportedEdits.selectRetainedTombstones(entries);
     return floor ->
         floor.isRemoval()
             ? RemovalEntries.isEffective(floor, record)

@@ -78,6 +78,43 @@ final class ImportEvaluatorTest {
   }
 
   @Test
+  void undoneEditIsRefusedInAnotherSiteAfterAPruning() {
+    var site = new Replica(0);
+    site.update(builder().set("status", 0));
+    Export export = Export.of(site);
+    importEdit(site, export, createStatus("38.50"), Protection.NONE);
+    var other = new Replica(1);
+    other.join(site);
+    other.update(builder().set("status", 1), other.getContext());
+    other.record = other.record.pruneFloors((_, _) -> true);
+
+    ImportPreview preview = importEdit(other, export, createStatus("38.5"), Protection.NONE);
+
+    assertThat(preview.outcome()).isEqualTo(Outcome.FAILED);
+    assertThat(preview.path()).isEqualTo(FieldPath.of("status"));
+  }
+
+  @Test
+  void hashesOfImportsAreBoundedAndEndWithTheirRecord() {
+    var site = new Replica(0);
+    site.update(builder().set("status", 0));
+    for (int count = 1; count <= 3 * ImportedEdits.MAX_IMPORT_COUNT; count++) {
+      importEdit(site, Export.of(site), createStatus(String.valueOf(count)), Protection.NONE);
+    }
+
+    assertThat(site.record.pruneFloors((_, _) -> true).listStoredEntries())
+        .filteredOn(Entry::isFloor)
+        .hasSize(ImportedEdits.MAX_IMPORT_COUNT);
+    site.write(Mutation.DELETE, null);
+    assertThat(site.record.pruneFloors((_, _) -> true).listStoredEntries()).isEmpty();
+  }
+
+  private static RecordContent createStatus(String number) {
+    List<TypedValue> values = List.of(TypedValue.plain(new Value.NumberValue(number)));
+    return new RecordContent(new TreeMap<>(Map.of(FieldPath.of("status"), values)), false);
+  }
+
+  @Test
   void editOfACurrentExportMakesTheRecordEqualToItsRow() {
     forEachSample(
         sample -> {
