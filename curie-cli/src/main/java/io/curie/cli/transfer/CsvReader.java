@@ -45,6 +45,7 @@ final class CsvReader implements RowReader {
   private final RepeatedHeaders repeatedHeaders;
   private final CsvHeader header;
   private final CsvRowParser rowParser;
+  private final @Nullable SurplusCells surplusCells;
   private final RowOptions options;
   private final Consumer<String> remarks;
 
@@ -92,6 +93,11 @@ final class CsvReader implements RowReader {
       throw new IllegalArgumentException("line " + headerLine.number() + ": " + e.getMessage(), e);
     }
     rowParser = new CsvRowParser(header, rules, Math.max(titles.size(), search.usualCellCount()));
+    // Rejected rows can have any number of cells, and their errors keep them rejected.
+    surplusCells =
+        search.usualCellCount() > titles.size() && header.getReservedIndex(ERROR_NAME) < 0
+            ? new SurplusCells(titles.size(), search.usualCellCount())
+            : null;
     repeatedHeaders = new RepeatedHeaders(header, headerCells, rules);
     summaryRows = new SummaryRows(titles.size(), header.getLabelIndex());
     remarks.accept("header in line " + headerLine.number() + ": " + header.describeFields());
@@ -100,6 +106,11 @@ final class CsvReader implements RowReader {
   @Override
   public boolean isCsvExport() {
     return header.isExport();
+  }
+
+  @Override
+  public boolean hasSurplusCells() {
+    return surplusCells != null;
   }
 
   @Override
@@ -119,6 +130,9 @@ final class CsvReader implements RowReader {
         return null;
       }
       long rowNumber = ++rowCount;
+      if (surplusCells != null && row.summaryKind() == null) {
+        surplusCells.checkRecord(row.cells(), row.lineNumber());
+      }
       if (row.lineNumber() > afterLineNumber) {
         List<String> cells = row.cells();
         String generatedKey =

@@ -97,6 +97,9 @@ public final class Importer {
       var input = new TextInput(bytes, options.encoding(), isPipe);
       RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
+      if (file != null && !isPipe && reader.hasSurplusCells()) {
+        checkSurplusCells(file);
+      }
       RoundedColumns roundedColumns =
           reader.isCsvExport() && !acceptsRounding
               ? new RoundedColumns(client, options.table())
@@ -172,6 +175,18 @@ public final class Importer {
   }
 
   /** Reads all of {@code file}, so that a refusal precedes the first write. */
+  private void checkSurplusCells(Path file) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      // No row starts after that line, so this checks them all.
+      createQuietReader(bytes).readRow(Long.MAX_VALUE);
+    } catch (SurplusCells.AmbiguityException e) {
+      throw e;
+    } catch (IllegalArgumentException _) {
+      // The import ends at the same malformed row, and reports it.
+    }
+  }
+
+  /** Like {@link #checkSurplusCells}, for {@code columns}. */
   private void checkRounding(Path file, RoundedColumns columns) throws IOException {
     try (InputStream bytes = Files.newInputStream(file);
         var parses =

@@ -36,6 +36,11 @@ interface RowReader {
     return false;
   }
 
+  /** Returns whether {@link #readRow} can throw a {@link SurplusCells.AmbiguityException}. */
+  default boolean hasSurplusCells() {
+    return false;
+  }
+
   /** Returns the names in the options that none of the parsed rows had. */
   default List<String> listUnusedNames() {
     return List.of();

@@ -1,0 +1,48 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Files whose cells or rows are not where their header puts them. */
+final class MisalignedFileTest extends TransferFixture {
+  private static CommandResult importText(String name, String text, String options)
+      throws IOException {
+    createTable(name);
+    Path file = Files.writeString(directory.resolve(name + ".csv"), text);
+    return execute("import " + name + " " + file + " --key id" + options);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"filled,'c0,1,late,x',fills the last", "lacking,'c0,39,',has no surplus"})
+  void lastRowCanShowThatSurplusCellsAreShifted(String name, String lastRow, String expected)
+      throws IOException {
+    String text =
+        IntStream.rangeClosed(1, 1200)
+            .mapToObj(number -> "c" + number + ",38,5,\n")
+            .collect(Collectors.joining("", "id,temperature,note\n", lastRow + "\n"));
+
+    importText(name, text, "").assertFailure(2, expected);
+
+    assertThat(readTable(name)).isEmpty();
+    importText(name + "-skipped", text, " --skip column4").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows equal those of a file with trailing separators",
+      withExceptions = AssertionError.class)
+  void shiftOfAllRowsBeforeAnEmptyColumnWritesNoRecord() throws IOException {
+    importText("uniform", "id,temperature,note\nc1,38,5,\nc2,37,2,\n", "");
+
+    assertThat(readTable("uniform")).isEmpty();
+  }
+}
