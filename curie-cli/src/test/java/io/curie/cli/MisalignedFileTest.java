@@ -36,6 +36,22 @@ final class MisalignedFileTest extends TransferFixture {
     importText(name + "-skipped", text, " --skip column4").assertSuccess();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "question,'Respondent,How old are you?,Signs'",
+    "spelling,'I D,Age,Signs'",
+    "markdown,':---,---:,---'"
+  })
+  void labelRowsOfASurveyAreRejected(String name, String labels) throws IOException {
+    String ids = "\"{\"\"ImportId\"\":\"\"Q\"\"}\"";
+    String text =
+        "id,Q1,Q2\n%s\n%s,%2$s,%2$s\nR_1,4,Is it a rash?\nR_2,5,cough\n".formatted(labels, ids);
+
+    importText(name, text, "").assertFailure(2, "row of labels");
+
+    assertThat(readTable(name)).containsOnlyKeys("R_1", "R_2");
+  }
+
   @Test
   @ExpectedToFail(
       value = "the rows equal those of a file with trailing separators",

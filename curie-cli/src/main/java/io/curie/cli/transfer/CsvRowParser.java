@@ -1,5 +1,6 @@
 package io.curie.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import io.curie.cli.transfer.CsvHeader.Column;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
@@ -34,6 +35,12 @@ final class CsvRowParser {
           "(?iu)\\([^\"]+\\)|\\[\\D[^\",]*\\]|#\\p{L}[\\w+ ]*|[dmy]{1,4}([-/. ][dmy]{1,4}){1,2}|hh:mm(:ss)?"
               + "|(?!n/[ad]$)\\p{L}{1,7}/\\p{L}{1,6}[23²³]?|%|°[cf]|[mk]g|lbs?|[cm]m|ml|mmhg|bpm"
               + "|(in )?(years|yrs|months|weeks|days|hours|minutes)|text|number|date|count");
+
+  /** A survey's id of a column, or its alignment in Markdown. */
+  private static final Pattern COLUMN_MARK = Pattern.compile("\\{\"ImportId\":.*|:?-{3,}:?");
+
+  private static final Pattern QUESTION = Pattern.compile("(?s)\\S+ \\S+ .+\\?");
+  private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
 
   private final CsvHeader header;
   private final ColumnRules rules;
@@ -89,10 +96,13 @@ final class CsvRowParser {
     }
     // A file of rejected rows lacks the rows that showed what this one is.
     if (getReservedCell(RowReader.ERROR_NAME, cells).contains(NON_RECORD_ERROR) && !isExport) {
-      throw CurieException.invalidRequest(describeNonRecord("totals, notes or units"));
+      throw CurieException.invalidRequest(describeNonRecord("totals, notes, labels or units"));
     }
     if (rowNumber == 1 && header.mayHaveNonRecords() && isRowOfUnits(cells)) {
       throw CurieException.invalidRequest(describeNonRecord("units"));
+    }
+    if (header.mayHaveNonRecords() && isRowOfLabels(cells, rowNumber)) {
+      throw CurieException.invalidRequest(describeNonRecord("labels"));
     }
     if (generatedKey != null && generatedKey.isEmpty()) {
       throw CurieException.invalidRequest(RowReader.UNSAVED_KEY_ERROR);
@@ -183,6 +193,29 @@ final class CsvRowParser {
     return texts.stream().noneMatch(text -> Character.isDigit(text.charAt(0)))
         && (texts.isEmpty()
             || 2 * texts.stream().filter(UNIT.asMatchPredicate()).count() > texts.size());
+  }
+
+  /** A survey's export describes its columns in up to two rows below their titles. */
+  private boolean isRowOfLabels(List<String> cells, long rowNumber) {
+    if (rowNumber > 2) {
+      return false;
+    }
+    List<String> texts = cells.stream().map(CsvText::stripPadding).toList();
+    if (texts.stream().allMatch(text -> text.isEmpty() || COLUMN_MARK.matcher(text).matches())) {
+      return true;
+    }
+    int labelIndex = header.getLabelIndex();
+    if (rowNumber > 1
+        || texts.get(labelIndex).chars().anyMatch(Character::isDigit)
+        || texts.stream().anyMatch(text -> !text.isEmpty() && Character.isDigit(text.charAt(0)))) {
+      return false;
+    }
+    return texts.stream().anyMatch(QUESTION.asMatchPredicate())
+        || (!header.getKeyColumns().isEmpty()
+            && LETTERS
+                .retainFrom(texts.get(labelIndex))
+                .equalsIgnoreCase(LETTERS.retainFrom(header.getTitles().get(labelIndex)))
+            && LETTERS.matchesAnyOf(texts.get(labelIndex)));
   }
 
   private static String describeNonRecord(String content) {
