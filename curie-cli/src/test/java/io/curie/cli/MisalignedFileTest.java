@@ -52,6 +52,27 @@ final class MisalignedFileTest extends TransferFixture {
     assertThat(readTable(name)).containsOnlyKeys("R_1", "R_2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"tabs,'\t',''", "commas,',',''", "more,;,'c3;A;cough\n'"})
+  void rowsBetweenStrayQuotesAreRejected(String name, String separator, String innerRows)
+      throws IOException {
+    String text =
+        "id;ward;note\nc1;A;fever\nc2;A;\"feels bad\n" + innerRows + "c5;A;height 5'10\"\n";
+
+    importText(name, text.replace(";", separator), "").assertFailure(2, "stray quote");
+    execute("import %s %s.csv.rejected.csv --key id".formatted(name, directory.resolve(name)))
+        .assertFailure(2, "stray quote");
+
+    assertThat(readTable(name)).containsOnlyKeys("c1");
+  }
+
+  @Test
+  void noteWithALineBreakAndCommasIsOneCell() throws IOException {
+    importText("prose", "id,ward,note\nc1,A,\"fever\ncough, rash, pain\"\n", "").assertSuccess();
+
+    assertThat(readTable("prose")).containsOnlyKeys("c1");
+  }
+
   @Test
   @ExpectedToFail(
       value = "the rows equal those of a file with trailing separators",

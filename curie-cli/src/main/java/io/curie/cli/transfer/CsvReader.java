@@ -92,7 +92,12 @@ final class CsvReader implements RowReader {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("line " + headerLine.number() + ": " + e.getMessage(), e);
     }
-    rowParser = new CsvRowParser(header, rules, Math.max(titles.size(), search.usualCellCount()));
+    rowParser =
+        new CsvRowParser(
+            header,
+            rules,
+            headerLine.format().getDelimiterString(),
+            Math.max(titles.size(), search.usualCellCount()));
     // Rejected rows can have any number of cells, and their errors keep them rejected.
     surplusCells =
         search.usualCellCount() > titles.size() && header.getReservedIndex(ERROR_NAME) < 0

@@ -1,6 +1,7 @@
 package io.curie.cli.transfer;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.curie.cli.transfer.CsvHeader.Column;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
@@ -24,6 +25,7 @@ final class CsvRowParser {
       "quote values that contain the separator, or remove the last separators";
   private static final String NON_RECORD_ERROR = "this looks like a row of ";
   private static final String EMPTY_KEY_ERROR = "the key is empty; fill it in, or remove the row";
+  private static final String STRAY_QUOTE_ERROR = "a stray quote may have joined several rows";
   private static final String FOOTER_ERROR = "this row may be a record or the footer";
   private static final String TRUNCATION_ERROR = "the pipe ended without a line end";
 
@@ -45,11 +47,13 @@ final class CsvRowParser {
   private final CsvHeader header;
   private final ColumnRules rules;
   private final MemberMapper extraMapper;
+  private final String separator;
   private final int maxCellCount;
   private final boolean isExport;
   private final boolean usesBase;
 
-  CsvRowParser(CsvHeader header, ColumnRules rules, int maxCellCount) {
+  CsvRowParser(CsvHeader header, ColumnRules rules, String separator, int maxCellCount) {
+    this.separator = separator;
     this.maxCellCount = maxCellCount;
     this.header = header;
     this.rules = rules;
@@ -91,6 +95,13 @@ final class CsvRowParser {
               .formatted(FOOTER_ERROR, RowReader.ERROR_NAME));
     }
     checkShape(cells);
+    if ((header.mayHaveNonRecords()
+            || getReservedCell(RowReader.ERROR_NAME, cells).contains(STRAY_QUOTE_ERROR))
+        && mayJoinRows(cells)) {
+      throw CurieException.invalidRequest(
+          "%s in one cell; remove that quote from the original file, or if this is one record, empty its %s in the file of rejected rows"
+              .formatted(STRAY_QUOTE_ERROR, RowReader.ERROR_NAME));
+    }
     if (summaryKind != null) {
       throw createCellError(header.getLabelIndex(), describeNonRecord(summaryKind.content));
     }
@@ -265,6 +276,32 @@ final class CsvRowParser {
   String getReservedCell(String name, List<String> cells) {
     int index = header.getReservedIndex(name);
     return index < 0 || index >= cells.size() ? "" : CsvText.stripPadding(cells.get(index));
+  }
+
+  /** Returns whether each line of a row with line breaks would be a record without its quotes. */
+  private boolean mayJoinRows(List<String> cells) {
+    if (cells.stream().noneMatch(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)) {
+      return false;
+    }
+    // A file of rejected rows has another separator and more columns.
+    if (!header.mayHaveNonRecords()) {
+      return true;
+    }
+    List<List<String>> rows =
+        String.join(separator, cells)
+            .lines()
+            .filter(line -> !line.isBlank())
+            .map(Splitter.on(separator)::splitToList)
+            .toList();
+    if (cells.size() < 2
+        || rows.size() < 2
+        || rows.stream().anyMatch(row -> row.size() != cells.size())) {
+      return false;
+    }
+    // Two lines of prose can have as many commas by chance, but not also ids.
+    return rows.size() > 2
+        || separator.equals("\t")
+        || rows.stream().allMatch(row -> row.get(header.getLabelIndex()).matches("\\S*[0-9]\\S*"));
   }
 
   private void checkShape(List<String> cells) {
