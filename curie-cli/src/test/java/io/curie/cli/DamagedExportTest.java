@@ -62,6 +62,24 @@ final class DamagedExportTest extends TransferFixture {
   }
 
   @Test
+  void markersThatADataFrameHasEmptiedClearNoField() throws IOException {
+    Table table = createTable("markers");
+    table.update("a", Update.builder().set("country", "NA").set("ward", "x").build());
+    table.update("b", Update.builder().set("country", "None").set("ward", "x").build());
+    Map<String, RecordContent> expected = readTable("markers");
+    Path file = directory.resolve("markers.csv");
+    execute("export markers " + file).assertSuccess();
+    replaceInFile(file, "\"(NA|None)\"|\"", "");
+    createTable("markers-copy");
+
+    execute("import markers " + file).assertFailure(2, "may have converted country");
+    execute("import markers-copy " + file).assertFailure(2, "may have converted country");
+
+    assertThat(readTable("markers")).isEqualTo(expected);
+    assertThat(readTable("markers-copy")).isEmpty();
+  }
+
+  @Test
   void renamedColumnIsChecked() throws IOException {
     createTable("renamed").update("k", Update.builder().set("zip", "02134").build());
     Path file = directory.resolve("renamed.csv");

@@ -159,6 +159,9 @@ final class EditedCells {
         exported == null
             ? trait -> export.hasTrait(path, trait)
             : SpreadsheetConversions.listTraits(exported)::contains;
+    if (text.isEmpty() && row.isResaved() && hasTrait.test(SpreadsheetConversions.MISSING_TRAIT)) {
+      return true;
+    }
     // Parsing sorts a set and strips padding, which an encoding does not.
     String cell = requireNonNull(row.cells()).getOrDefault(path, text);
     boolean isCleared =

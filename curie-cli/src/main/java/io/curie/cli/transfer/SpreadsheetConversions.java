@@ -30,6 +30,14 @@ final class SpreadsheetConversions {
   /** The trait of a text that may be read as a number, date or time. */
   static final String NUMERIC_TRAIT = "numeric";
 
+  /** The trait of a text that a data frame reads as missing, and saves as an empty cell. */
+  static final String MISSING_TRAIT = "missing";
+
+  /** The default of pandas, which includes that of R. */
+  private static final Pattern MISSING_MARKER =
+      Pattern.compile(
+          "#N/A( N/A)?|#NA|-?1\\.#(IND|QNAN)|-?(NaN|nan)|<NA>|N/A|NA|NULL|None|n/a|null");
+
   private static final String UNUSUAL_TRAIT = "unusual";
   private static final String LONG_TRAIT = "long";
   private static final int MAX_CELL_LENGTH = 32_767;
@@ -109,6 +117,9 @@ final class SpreadsheetConversions {
       if (!mayGetOtherDigits(text)) {
         traits.add(getShapeTrait(text));
       }
+    }
+    if (MISSING_MARKER.matcher(text).matches()) {
+      traits.add(MISSING_TRAIT);
     }
     if (text.length() >= MAX_CELL_LENGTH) {
       traits.add(LONG_TRAIT);
