@@ -80,6 +80,35 @@ final class DamagedExportTest extends TransferFixture {
   }
 
   @Test
+  void titlesWithoutTypesTurnNoValueIntoAString() throws IOException {
+    Table table = createTable("untyped");
+    table.update("number", Update.builder().set("age", 70).build());
+    table.update("edited", Update.builder().set("age", 50).build());
+    table.update("changed", Update.builder().set("age", 60).build());
+    table.update("boolean", Update.builder().set("ill", true).build());
+    table.update("set", Update.builder().add("signs", "rash").build());
+    table.update("counter", Update.builder().increment("visits", 3).build());
+    Path file = directory.resolve("untyped.csv");
+    execute("export untyped " + file).assertSuccess();
+    replaceInFile(file, ":(number\\(\\.\\)|boolean|set|counter)\"", "\"");
+    replaceInFile(file, "\"50\"", "\"51\"");
+    table.get("changed").orElseThrow().edit().set("age", 17).save();
+    Map<String, RecordContent> expected = readTable("untyped");
+
+    CommandResult result = execute("import untyped " + file);
+
+    result.assertFailure(2, "has lost its type");
+    assertThat(result.output()).contains("6 rejected");
+    assertThat(readTable("untyped")).isEqualTo(expected);
+    execute(
+            "import untyped "
+                + file
+                + " -t age=number -t ill=boolean -t signs=set -t visits=counter")
+        .assertSuccess();
+    assertThat(readTable("untyped")).containsEntry("changed", expected.get("changed"));
+  }
+
+  @Test
   void renamedColumnIsChecked() throws IOException {
     createTable("renamed").update("k", Update.builder().set("zip", "02134").build());
     Path file = directory.resolve("renamed.csv");

@@ -7,6 +7,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -81,6 +82,7 @@ final class EditedCells {
                   && !storedValues.contains(values.getFirst())
                   && !export.hasValues(path, values)
                   && !export.hasValues(path, toValues(Value.of(cells.getOrDefault(path, ""))))) {
+                checkKeepsType(row, path, values.getFirst(), storedValues, export);
                 fields.compute(
                     path,
                     (_, _) -> interpretCell(row, path, values.getFirst(), storedValues, export));
@@ -105,6 +107,51 @@ final class EditedCells {
                   ? ""
                   : ". If the cells are right, empty the row's " + ExportBase.NAME));
     }
+  }
+
+  /** Refuses the text of a number, boolean or array whose column has lost its type. */
+  private static void checkKeepsType(
+      KeyedContent row,
+      FieldPath path,
+      TypedValue cell,
+      List<TypedValue> stored,
+      CellDigests.Matcher export) {
+    if (!(cell.value() instanceof Value.StringValue(String text))
+        || row.unconvertedFields().containsKey(path)) {
+      return;
+    }
+    List<TypedValue> readings = listTypedReadings(text);
+    boolean isUnedited =
+        readings.stream().anyMatch(value -> export.hasValues(path, List.of(value)));
+    boolean fitsExportedType =
+        stored.size() == 1
+            && export.hasValues(path, stored)
+            && readings.stream()
+                .map(ColumnType::getName)
+                .anyMatch(ColumnType.getName(stored.getFirst())::equals);
+    if (isUnedited || fitsExportedType) {
+      throw CurieException.invalidRequest(
+          "the column of %s has lost its type, so its value would become a string; copy its title from the export, or declare it with --type"
+              .formatted(row.originalPaths().getOrDefault(path, path)));
+    }
+  }
+
+  /** Returns the values other than strings that an export writes as {@code text}. */
+  private static List<TypedValue> listTypedReadings(String text) {
+    List<TypedValue> readings = new ArrayList<>();
+    try {
+      Value value = RecordJson.parseValue(text);
+      if (!(value instanceof Value.StringValue)) {
+        readings.add(TypedValue.plain(value));
+        readings.add(
+            new TypedValue(
+                value instanceof Value.ArrayValue ? TypedValue.Type.SET : TypedValue.Type.COUNTER,
+                value));
+      }
+    } catch (CurieException _) {
+      // The text has no further reading.
+    }
+    return readings;
   }
 
   /** Returns null for no value. */
