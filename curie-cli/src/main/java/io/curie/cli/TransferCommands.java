@@ -109,7 +109,7 @@ final class TransferCommands {
 
     @Option(
         names = "--accept-rounding",
-        description = "Take the rounded columns of a CSV export for edits, not for a cell format.")
+        description = "Take the rounded columns of an export for edits, not for a format.")
     private boolean acceptsRounding;
 
     @Option(names = "--dry-run", description = "Check and count the rows, but write none.")

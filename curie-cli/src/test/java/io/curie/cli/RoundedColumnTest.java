@@ -80,6 +80,36 @@ final class RoundedColumnTest extends TransferFixture {
     assertThat(readTable("copy")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "pandas,0.010213888065407066,0.0102138881,true",
+    "tiny,0.000000012345,1.23e-08,true",
+    "jsonlite,0.123456,0.1235,true",
+    "double,0.10000000000000000001,0.1000000000000000000,false",
+    "manual,38.54,38.5,false"
+  })
+  void jsonLinesThatALibraryHasRoundedIsRefused(
+      String name, String exported, String saved, boolean isRefused) throws IOException {
+    Table table = createTable(name);
+    for (String key : List.of("a", "b", "c")) {
+      table.update(key, Update.builder().set("value", new Value.NumberValue(exported)).build());
+    }
+    Path file = directory.resolve(name + ".jsonl");
+    execute("export " + name + " " + file).assertSuccess();
+    replaceInFile(file, ":\\Q" + exported + "\\E", ":" + saved);
+    table.get("a").orElseThrow().edit().set("value", 0.9).save();
+    Map<String, RecordContent> expected = readTable(name);
+
+    CommandResult result = execute("import " + name + " " + file);
+
+    if (isRefused) {
+      result.assertFailure(2, ERROR);
+      assertThat(readTable(name)).isEqualTo(expected);
+    } else {
+      result.assertSuccess();
+    }
+  }
+
   @Test
   void roundedPipeIsRefused() throws IOException {
     Path file = exportAndSave("piped", /* isTyped= */ true, "36.62 37.81", "36.6 37.8");

@@ -109,7 +109,7 @@ final class CsvReader implements RowReader {
   }
 
   @Override
-  public boolean isCsvExport() {
+  public boolean mayBeExport() {
     return header.isExport();
   }
 

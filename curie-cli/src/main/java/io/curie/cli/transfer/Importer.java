@@ -101,7 +101,7 @@ public final class Importer {
         checkSurplusCells(file);
       }
       RoundedColumns roundedColumns =
-          reader.isCsvExport() && !acceptsRounding
+          reader.mayBeExport() && !acceptsRounding
               ? new RoundedColumns(client, options.table())
               : null;
       if (roundedColumns != null && file != null && !isPipe) {
@@ -197,6 +197,13 @@ public final class Importer {
             !rows.isEmpty();
             rows = readBatch(reader, 0)) {
           submitParse(rows, 0, parses);
+          if (options.format() == Format.JSONL && !columns.hasExportedRow()) {
+            // Only its rows show whether such a file is an export.
+            parses.finishAll();
+            if (!columns.hasExportedRow()) {
+              break;
+            }
+          }
         }
       } catch (IllegalArgumentException _) {
         // The import ends at the same malformed row, and reports it.

@@ -1,6 +1,8 @@
 package io.curie.cli.transfer;
 
+import com.google.common.primitives.Longs;
 import io.curie.client.CurieClient;
+import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.TypedValue;
@@ -15,9 +17,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the columns of a CSV export that a spreadsheet's cell format may have rounded. One cell
- * cannot tell that from an edit, but a format leaves no cell of its column with more decimals. Not
- * thread-safe.
+ * Finds the columns of an export that a spreadsheet's cell format or a JSON library may have
+ * rounded. One cell cannot tell that from an edit, but a format leaves no cell of its column with
+ * more decimals. Not thread-safe.
  */
 final class RoundedColumns {
   /** A format changes most cells, so a sample of a column's changed cells shows it. */
@@ -29,11 +31,30 @@ final class RoundedColumns {
   /** Of the search for another spelling of a number. */
   private static final int MAX_TRAILING_ZERO_COUNT = 6;
 
+  /** Bounds the arithmetic on one cell. */
+  private static final int MAX_DIGIT_COUNT = 60;
+
+  /** JSON libraries keep at least this many decimals. */
+  private static final int MIN_JSON_DECIMAL_COUNT = 4;
+
+  /** No user rounds to this many decimals, so in JSON Lines one such number suffices. */
+  private static final int MAX_JSON_DECIMAL_COUNT = 10;
+
   private static final Pattern DECIMAL = Pattern.compile("-?[0-9]{1,30}([.,][0-9]{1,30})?");
 
-  /** A number of the file, which is a text unless {@code isTyped}. */
+  /**
+   * A number of the file, which is a text unless {@code isTyped}.
+   *
+   * @param stateTag null in CSV. JSON Lines has no digests, so only a record that still has this
+   *     tag shows the exported number.
+   */
   private record Cell(
-      String key, FieldPath path, BigDecimal number, boolean isTyped, CellDigests.Matcher export) {
+      String key,
+      FieldPath path,
+      BigDecimal number,
+      boolean isTyped,
+      CellDigests.Matcher export,
+      @Nullable Long stateTag) {
     boolean wasExported(BigDecimal candidate) {
       String text = candidate.toPlainString();
       return isTyped
@@ -60,13 +81,16 @@ final class RoundedColumns {
     boolean isRounded(@Nullable RecordData stored) {
       List<TypedValue> values = stored == null ? null : stored.decodeContent().fields().get(path);
       BigDecimal halfUnit = BigDecimal.valueOf(5, number.scale() + 1);
-      if (values != null && export.hasValues(path, values)) {
+      boolean isUnchanged =
+          stored != null && stateTag != null && stateTag == getStateTag(stored.context());
+      if (values != null && (isUnchanged || export.hasValues(path, values))) {
         BigDecimal exported = findNumber(values);
         return exported != null
-            && exported.compareTo(number) != 0
+            // The site takes the nearest double of a number for no edit.
+            && exported.doubleValue() != number.doubleValue()
             && exported.subtract(number).abs().compareTo(halfUnit) <= 0;
       }
-      for (int count = 1; count <= MAX_SEARCHED_DIGIT_COUNT; count++) {
+      for (int count = 1; stateTag == null && count <= MAX_SEARCHED_DIGIT_COUNT; count++) {
         BigDecimal step = number.ulp().scaleByPowerOfTen(-count);
         for (BigDecimal error = step; error.compareTo(halfUnit) <= 0; error = error.add(step)) {
           if (wasExported(number.add(error)) || wasExported(number.subtract(error))) {
@@ -88,14 +112,21 @@ final class RoundedColumns {
     /** Whether a cell has gained zeros, as 38.0 for 38. */
     boolean hasPaddedCell;
 
+    boolean isJson;
+
     void addCell(Cell cell) {
-      if (countDecimals(cell.number()) > maxDecimalCount) {
-        maxDecimalCount = countDecimals(cell.number());
+      isJson = cell.stateTag() != null;
+      int decimalCount =
+          Math.min(
+              countDecimals(cell.number()), isJson ? MAX_JSON_DECIMAL_COUNT : Integer.MAX_VALUE);
+      if (decimalCount > maxDecimalCount) {
+        maxDecimalCount = decimalCount;
         changedCells.removeIf(earlier -> earlier.number().scale() < maxDecimalCount);
         checkedCount = 0;
         roundedCount = 0;
       }
       if (cell.number().scale() < maxDecimalCount
+          || (isJson && cell.number().scale() < MIN_JSON_DECIMAL_COUNT)
           || changedCells.size() == MAX_SAMPLE_SIZE
           || cell.wasExported(cell.number())) {
         return;
@@ -109,7 +140,8 @@ final class RoundedColumns {
     }
 
     boolean mayBeRounded() {
-      return roundedCount >= (hasPaddedCell ? 1 : 2);
+      return roundedCount
+          >= (hasPaddedCell || (isJson && maxDecimalCount == MAX_JSON_DECIMAL_COUNT) ? 1 : 2);
     }
   }
 
@@ -119,6 +151,8 @@ final class RoundedColumns {
 
   /** By the paths in the file. */
   private final Map<FieldPath, Column> columns = new TreeMap<>();
+
+  private boolean hasExportedRow;
 
   RoundedColumns(CurieClient client, String table) throws IOException {
     this.client = client;
@@ -135,6 +169,8 @@ final class RoundedColumns {
     if (matcher == null) {
       return;
     }
+    hasExportedRow = true;
+    Long stateTag = record.cells() == null ? (Long) getStateTag(record.base().context()) : null;
     record
         .content()
         .fields()
@@ -146,9 +182,14 @@ final class RoundedColumns {
                 FieldPath exportedPath = record.originalPaths().getOrDefault(path, path);
                 columns
                     .computeIfAbsent(exportedPath, _ -> new Column())
-                    .addCell(new Cell(record.key(), exportedPath, number, isTyped, matcher));
+                    .addCell(
+                        new Cell(record.key(), exportedPath, number, isTyped, matcher, stateTag));
               }
             });
+  }
+
+  boolean hasExportedRow() {
+    return hasExportedRow;
   }
 
   /**
@@ -166,7 +207,7 @@ final class RoundedColumns {
     }
     if (!names.isEmpty()) {
       throw new IllegalArgumentException(
-          ("a spreadsheet's cell format may have rounded %s: numbers have lost decimals since the"
+          ("a cell format or a JSON library may have rounded %s: numbers have lost decimals since the"
                   + " export, and no cell of their column has more. Set --skip %s to keep the"
                   + " table's numbers, or --accept-rounding if these are edits")
               .formatted(String.join(" and ", names), String.join(" --skip ", names)));
@@ -187,17 +228,26 @@ final class RoundedColumns {
   }
 
   private static @Nullable BigDecimal findNumber(List<TypedValue> values) {
-    String text =
+    if (values.size() > 1 || values.getFirst().type() == TypedValue.Type.COUNTER) {
+      return null;
+    }
+    BigDecimal number =
         switch (values.getFirst().value()) {
-          case Value.NumberValue number -> number.text();
-          case Value.StringValue string -> string.value();
-          default -> "";
+          case Value.NumberValue value -> value.toBigDecimal();
+          case Value.StringValue(String text) when DECIMAL.matcher(text).matches() ->
+              new BigDecimal(text.replace(',', '.'));
+          default -> null;
         };
-    return values.size() == 1
-            && values.getFirst().type() != TypedValue.Type.COUNTER
-            && DECIMAL.matcher(text).matches()
-        ? new BigDecimal(text.replace(',', '.'))
+    return number != null
+            && number.scale() >= 0
+            && number.scale() <= MAX_DIGIT_COUNT
+            && number.precision() <= MAX_DIGIT_COUNT
+        ? number
         : null;
+  }
+
+  private static long getStateTag(byte[] context) {
+    return Longs.fromByteArray(ContextAuthenticator.getStateTag(context));
   }
 
   private static int countDecimals(BigDecimal number) {

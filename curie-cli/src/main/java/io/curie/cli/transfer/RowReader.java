@@ -31,9 +31,9 @@ interface RowReader {
    */
   Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException;
 
-  /** Returns whether the header is that of a CSV export. */
-  default boolean isCsvExport() {
-    return false;
+  /** Returns false if a header shows that the file is no export. */
+  default boolean mayBeExport() {
+    return true;
   }
 
   /** Returns whether {@link #readRow} can throw a {@link SurplusCells.AmbiguityException}. */
