@@ -247,7 +247,8 @@ final class Counters {
   private static byte[] createAssignmentKey(byte[] path, Dot run, int type) {
     var writer = new ByteWriter().writeRaw(createAssignmentPrefix(path));
     DotCodec.encode(run, writer);
-    if (type != EntryKey.TOTAL) {
+    // A plain assignment has no type, so its dot is followed by TOTAL or FLOOR.
+    if (type > EntryKey.FLOOR) {
       writer.writeByte(type);
     }
     return writer.writeByte(EntryKey.TOTAL).toByteArray();

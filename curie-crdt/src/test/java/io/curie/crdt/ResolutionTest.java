@@ -251,6 +251,26 @@ final class ResolutionTest {
     assertThat(siteB.record.hasConflicts()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void forkKeepsTheDiscardOfAnAssignment(int keptIndex) {
+    siteA.update(builder().increment("f", 5));
+    converge();
+    siteB.save(builder().set("f", 40), siteB.getContext());
+    siteA.save(builder().set("f", 60), siteA.getContext());
+    converge();
+    long lastCommonSequence = siteA.sequences.get(siteA.actor);
+    keepValue(siteA, keptIndex);
+    Value expected = siteA.read().fields();
+    var fork = new Fork(siteA.actor, lastCommonSequence, Actor.getSalvageActor(siteA.actor));
+
+    RecordDiff diff = Fork.rename(List.of(fork), siteA.record, siteB.record, Map.of());
+    siteB.record = siteB.record.join(siteB.sequences, diff, fork.rename(siteA.sequences));
+
+    assertThat((Value) siteB.read().fields()).isEqualTo(expected);
+    assertThat(siteB.record.hasConflicts()).isFalse();
+  }
+
   @Test
   void keptCounterIncludesTheIncrementsThatAForkSplitsOff() {
     siteB.update(builder().set("f", "text"));
