@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,14 +57,43 @@ final class JobHistory {
     /** Null in an entry of format version 4. */
     @Nullable Slot existence;
 
-    private Step(StoredWrite stored, Role role) {
+    /** See {@link RevertPlanner#planRevert}. */
+    private final Map<Integer, Long> divergedBranches;
+
+    private Step(StoredWrite stored, Role role, Map<Integer, Long> divergedBranches) {
       write = stored.write();
       presentActor = stored.dot().actor();
       this.role = role;
+      this.divergedBranches = divergedBranches;
+    }
+
+    /** Returns the written dot, or the present one if another branch has reused that. */
+    Dot getCausalDot() {
+      Dot dot = write.getWrittenDot();
+      return divergedBranches.containsKey(presentActor)
+          ? new Dot(presentActor, dot.sequence())
+          : dot;
     }
 
     boolean hasObserved(Step other) {
-      return write.hasObserved(other.write.getWrittenDot());
+      return hasObserved(other.getCausalDot());
+    }
+
+    /** Unlike {@link RecordedWrite#hasObserved}, tells apart the branches of a rolled-back site. */
+    boolean hasObserved(Dot dot) {
+      if (divergedBranches.containsKey(dot.actor())) {
+        boolean isSalvagedWithIt =
+            presentActor != write.actor() && Actor.isSameWriter(write.actor(), dot.actor());
+        return isSalvagedWithIt ? write.hasObserved(dot) : dot.isCoveredBy(write.sequences());
+      }
+      return write.hasObserved(dot)
+          && (dot.actor() != write.actor()
+              || dot.sequence() <= divergedBranches.getOrDefault(presentActor, Long.MAX_VALUE));
+    }
+
+    boolean hasObserved(VersionVector dots) {
+      return IntStream.range(0, dots.size())
+          .allMatch(index -> hasObserved(new Dot(dots.getActor(index), dots.getCounter(index))));
     }
 
     /** Returns whether the write has added an existence entry of {@code kind}. */
@@ -116,7 +146,12 @@ final class JobHistory {
    *
    * @throws WriteEffect.TooManyEntriesException if it would hold over {@code maxEntryCount} entries
    */
-  JobHistory(CrdtRecord record, List<StoredWrite> writes, String job, int maxEntryCount) {
+  JobHistory(
+      CrdtRecord record,
+      List<StoredWrite> writes,
+      String job,
+      Map<Integer, Long> divergedBranches,
+      int maxEntryCount) {
     this.record = record;
     remainingEntryCount = maxEntryCount;
     commonSequences =
@@ -126,10 +161,20 @@ final class JobHistory {
             .map(RecordedWrite::sequences)
             .reduce(VersionVector::min)
             .orElse(VersionVector.EMPTY);
-    for (StoredWrite stored : writes.reversed()) {
-      Role role = getRole(stored.write(), job);
-      if (role == Role.JOB || !stored.write().getWrittenDot().isCoveredBy(commonSequences)) {
-        steps.add(new Step(stored, role));
+    List<Step> allSteps =
+        writes.reversed().stream()
+            .map(stored -> new Step(stored, getRole(stored.write(), job), divergedBranches))
+            .toList();
+    // The oldest write of the job in each branch has observed the least of the other branches.
+    Map<Integer, Step> firstJobSteps = new HashMap<>();
+    allSteps.stream()
+        .filter(step -> step.role == Role.JOB)
+        .forEach(step -> firstJobSteps.putIfAbsent(step.presentActor, step));
+    for (Step step : allSteps) {
+      if (step.role == Role.JOB
+          || !step.write.getWrittenDot().isCoveredBy(commonSequences)
+          || !firstJobSteps.values().stream().allMatch(first -> first.hasObserved(step))) {
+        steps.add(step);
       }
     }
     // The job's writes decide which fields of the others matter.
@@ -205,7 +250,7 @@ final class JobHistory {
    */
   boolean isBlocked(Change change) {
     Step step = change.step;
-    return laterEdits.affectsSlot(change.slot, step.write)
+    return laterEdits.affectsSlot(change.slot, step)
         || precedesLoss(step, change.slot)
         || (step.existence == null ? isDeletedWithoutEntry : precedesLoss(step, step.existence));
   }
@@ -223,7 +268,7 @@ final class JobHistory {
 
   private void addStep(Step step) {
     WriteEffect effect = step.write.decodeEffect(remainingEntryCount);
-    Dot dot = step.write.getWrittenDot();
+    Dot dot = step.getCausalDot();
     step.isDelete = effect.isDelete();
     step.wasMarked = effect.details() != null && effect.details().wasMarked();
     step.existence = effect.findExistence();
@@ -286,7 +331,7 @@ final class JobHistory {
       changes.add(change);
     }
     if (step.role == Role.FOREIGN) {
-      laterEdits.addChange(slot, step.write.getWrittenDot(), isMerged(change));
+      laterEdits.addChange(slot, step.getCausalDot(), isMerged(change));
     }
   }
 
@@ -349,7 +394,7 @@ final class JobHistory {
     List<Step> deletes = listSteps(Role.JOB).stream().filter(JobHistory::mayRemoveRecord).toList();
     for (Step step : listSteps(Role.FOREIGN)) {
       if (step.hasAdded(Existence.CREATION) && deletes.stream().anyMatch(step::hasObserved)) {
-        laterEdits.addReplacement(EntryKey.ROOT_PATH, step.write.getWrittenDot());
+        laterEdits.addReplacement(EntryKey.ROOT_PATH, step.getCausalDot());
       }
     }
   }

@@ -51,7 +51,7 @@ final class LaterEdits {
    * Returns whether an edit that {@code write} had not observed has changed {@code slot}, replaced
    * its field or record, or changed its type.
    */
-  boolean affectsSlot(Slot slot, RecordedWrite write) {
+  boolean affectsSlot(Slot slot, JobHistory.Step write) {
     byte[] key = slot.key();
     if (isReplaced(key, key.length, write)
         || isReplaced(key, 0, write)
@@ -73,7 +73,7 @@ final class LaterEdits {
     return false;
   }
 
-  private boolean isReplaced(byte[] key, int length, RecordedWrite write) {
+  private boolean isReplaced(byte[] key, int length, JobHistory.Step write) {
     return !write.hasObserved(
         dotsByPrefix.getOrDefault(ByteBuffer.wrap(key, 0, length), VersionVector.EMPTY));
   }

@@ -215,15 +215,6 @@ public record RecordedWrite(
     return false;
   }
 
-  boolean hasObserved(VersionVector dots) {
-    for (int index = 0; index < dots.size(); index++) {
-      if (!hasObserved(new Dot(dots.getActor(index), dots.getCounter(index)))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Throws {@link MalformedDataException} if a read could not show the write. */
   public void checkEffect() {
     decodeEffect().listChanges();

@@ -110,6 +110,8 @@ public final class RevertPlanner {
    *
    * @param writes the record's newest writes, the newest first, with all those of the job
    * @param sequences what the partition has applied
+   * @param divergedBranches by the salvage actor of each branch that a rolled-back site has written
+   *     under reused dots, the last sequence before that branch
    * @param maxEntryCount the record fails if the plan would have to hold more values of its history
    */
   public static Result planRevert(
@@ -118,6 +120,7 @@ public final class RevertPlanner {
       List<StoredWrite> writes,
       String job,
       VersionVector sequences,
+      Map<Integer, Long> divergedBranches,
       int maxEntryCount) {
     List<RecordedWrite> jobWrites =
         writes.stream().map(StoredWrite::write).filter(write -> write.belongsTo(job)).toList();
@@ -127,12 +130,17 @@ public final class RevertPlanner {
     JobHistory history;
     boolean isUndone = false;
     try {
-      history = new JobHistory(record, writes, job, maxEntryCount);
+      history = new JobHistory(record, writes, job, divergedBranches, maxEntryCount);
       List<RecordedWrite> reverts = history.listRevertsOfExpiredWrites();
       if (!reverts.isEmpty()) {
         isUndone = reverts.stream().allMatch(revert -> hasOldestWrite(writes, revert));
         history =
-            new JobHistory(record, omitUndoneWrites(writes, job, reverts), job, maxEntryCount);
+            new JobHistory(
+                record,
+                omitUndoneWrites(writes, job, reverts),
+                job,
+                divergedBranches,
+                maxEntryCount);
       }
     } catch (WriteEffect.TooManyEntriesException _) {
       return refuse(

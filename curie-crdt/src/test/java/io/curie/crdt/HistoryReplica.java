@@ -68,7 +68,7 @@ final class HistoryReplica {
   RevertPlanner.Result planRevert(String job, int maxEntryCount) {
     List<StoredWrite> writes = listStoredWrites();
     return RevertPlanner.planRevert(
-        "k", replica.record, writes, job, replica.sequences, maxEntryCount);
+        "k", replica.record, writes, job, replica.sequences, Map.of(), maxEntryCount);
   }
 
   boolean hasWriteOf(String job) {

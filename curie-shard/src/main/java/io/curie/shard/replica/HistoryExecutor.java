@@ -332,6 +332,12 @@ public record HistoryExecutor(
     boolean hasExpiredWrite =
         index.hasExpiredWrite(
             reader, request.table(), request.scope().formerSequences(), request.job());
+    Map<Integer, Long> divergedBranches =
+        ForkPoints.readDivergedBranches(
+            partition,
+            environment.cluster().partitionCount(),
+            sequences,
+            metadataKey -> RecordStore.read(reader, partition, metadataKey));
     Set<HistoryGap> unobservedRanges = new LinkedHashSet<>();
     long totalBytes = 0;
     RecordKey key = request.key();
@@ -382,7 +388,13 @@ public record HistoryExecutor(
         CrdtRecord record = RecordStore.read(reader, partition, key);
         RevertPlanner.Result plan =
             RevertPlanner.planRevert(
-                key.getKey(), record, history, request.job(), sequences, maxEntryCount);
+                key.getKey(),
+                record,
+                history,
+                request.job(),
+                sequences,
+                divergedBranches,
+                maxEntryCount);
         List<HistoryGap> lostEdits =
             losses.all().stream()
                 .filter(range -> mayHaveBlockingEdit(range, record, history, request.job(), plan))
@@ -399,19 +411,24 @@ public record HistoryExecutor(
       }
     }
     var encoded = new ByteWriter().writeList(results, RevertPlannerResultCodec::encode);
-    String omission = null;
-    if (hasExpiredWrite) {
-      omission = "the history of some of the job's writes has expired";
-    } else if (!losses.ofJob().isEmpty()) {
-      omission =
-          "some history of %s is lost, and may have been the job's"
-              .formatted(String.join(", ", listSites(losses.ofJob().stream())));
-    } else if (!unobservedRanges.isEmpty()) {
-      omission =
-          "some history of %s is lost, and may have had later edits of the job's records"
-              .formatted(String.join(", ", listSites(unobservedRanges.stream())));
-    }
+    String omission = describeOmission(hasExpiredWrite, losses, unobservedRanges);
     return new ReplicaReply.Reverts(results, key, omission, encoded.size());
+  }
+
+  /** Returns why a revert may be incomplete, or null. */
+  private @Nullable String describeOmission(
+      boolean hasExpiredWrite, LostRanges losses, Set<HistoryGap> unobservedRanges) {
+    if (hasExpiredWrite) {
+      return "the history of some of the job's writes has expired";
+    }
+    if (!losses.ofJob().isEmpty()) {
+      return "some history of %s is lost, and may have been the job's"
+          .formatted(String.join(", ", listSites(losses.ofJob().stream())));
+    }
+    return unobservedRanges.isEmpty()
+        ? null
+        : "some history of %s is lost, and may have had later edits of the job's records"
+            .formatted(String.join(", ", listSites(unobservedRanges.stream())));
   }
 
   /**
