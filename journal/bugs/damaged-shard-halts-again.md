@@ -9,5 +9,5 @@
 - **If no peer can refill it:** A peer that lacks applied entries, or is damaged too, still needs the store. A failed read of a snapshot's source changes no state, so a damaged shard now only ends that transfer, offers the leadership to any voter, and retries after a minute.
   Any other failed read halts the node as before, but the marker names the row's partition. The next start suspends that replica: it votes and stores a bounded log, and reads nothing. So a node halts at most once more for each partition with a bad block.
   A suspended replica causes no further halt that would lead to the store's replacement, so the node exits by itself once an undamaged voter covers it.
-- **What remains:** A block of the shared indexes or metadata names no partition, and halts the node whenever it is read. A suspended partition refuses writes once its share of the log is used. Both are [known issues](../../docs/known-issues.md#disks) with tests.
+- **What remains:** A block of the indexes' headers or of the metadata names no partition, and halts the node whenever it is read. One of [postings](bad-index-block-halts-again.md) no longer does. A suspended partition refuses writes once its share of the log is used. Both are [known issues](../../docs/known-issues.md#disks) with tests.
 - **Tests:** `FatalErrorTest.nodeThatHaltsAgainIsRefilledByItsOnlyPeer`, `nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer`, `damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock`, `damagedPeerServesThePartitionsThatHaltedTheNodeAgain`, `PeerCoverageTest.replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer`.

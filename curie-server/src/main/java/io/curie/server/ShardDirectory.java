@@ -10,6 +10,7 @@ import io.curie.storage.FileSync;
 import io.curie.storage.InconsistentIndexException;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreException;
+import io.curie.storage.StoreTable;
 import io.curie.storage.UnreadableBlocks;
 import io.curie.storage.UnreadableFileException;
 import java.io.IOException;
@@ -40,7 +41,10 @@ final class ShardDirectory {
 
   private static final String FAILED_PARTITION_PREFIX = REPEATED_HALT_MARKER + "-in-partition-";
 
-  /** Accompanies the {@link #CORRUPTION_MARKER} of an {@link InconsistentIndexException}. */
+  /**
+   * Accompanies the {@link #CORRUPTION_MARKER} of an {@link InconsistentIndexException}, or of a
+   * bad block in {@link StoreTable#POSTING_BLOCKS} that has halted a damaged shard.
+   */
   private static final String INDEX_MARKER = "inconsistent-index";
 
   private static final String NEXT_STORE = "store.next";
@@ -234,16 +238,19 @@ final class ShardDirectory {
 
   /** Tells the next start about the {@code error} that halts this run, if it concerns the files. */
   void recordFailure(Throwable error) throws IOException {
+    boolean isIndexDamaged = error instanceof InconsistentIndexException;
     if (error instanceof StoreException e && e.isBadBlock() && hasDamageMarker()) {
+      isIndexDamaged |= e.getTable() == StoreTable.POSTING_BLOCKS;
       Files.writeString(path.resolve(REPEATED_HALT_MARKER), "");
       if (e.getPartition() != null) {
         Files.writeString(path.resolve(FAILED_PARTITION_PREFIX + e.getPartition()), "");
       }
     }
-    if (error instanceof InconsistentIndexException) {
+    if (isIndexDamaged) {
       Files.writeString(path.resolve(INDEX_MARKER), "");
     }
-    if (error instanceof StoreCorruptedException) {
+    // The next start deletes the index's files, so a readable store proves nothing afterward.
+    if (isIndexDamaged || error instanceof StoreCorruptedException) {
       Files.writeString(path.resolve(CORRUPTION_MARKER), "");
     } else if (error instanceof UnreadableFileException e && !e.getFileName().isEmpty()) {
       Files.writeString(path.resolve(UNREADABLE_PREFIX + e.getFileName()), "");

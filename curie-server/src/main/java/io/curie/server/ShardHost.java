@@ -98,6 +98,9 @@ final class ShardHost implements Backend {
     }
     if (isSalvage) {
       shard.restrictToSalvage();
+      if (storage.isDamaged() && storage.hasInconsistentIndex()) {
+        shard.resetIndexes(); // An earlier start may have deleted their blocks.
+      }
     }
     shard.start(
         config.node().peerEndpoint() + "\n" + storage.fileIdentity(), storage.isCopiedAfter());

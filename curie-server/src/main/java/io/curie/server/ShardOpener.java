@@ -118,6 +118,10 @@ final class ShardOpener {
             directory.finishStoreReplacement();
             // A shard that the peers need runs on all but its bad blocks.
             checkDamageMarkers(/* mayRunDamaged= */ isNeeded);
+            if (directory.hasInconsistentIndex() && directory.hasDamageMarker()) {
+              // The shard builds its indexes again, and no compaction may read their old blocks.
+              rocks.clearTable(directory.getStorePath(), StoreTable.POSTING_BLOCKS);
+            }
             return ShardStorage.open(directory, rocks, executor);
           });
     } catch (StoreCorruptedException | UnreadableFileException e) {

@@ -211,23 +211,8 @@ final class FatalErrorTest extends ChildNodeFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a block of the indexes names no partition to suspend",
-      withExceptions = AssertionError.class)
   void damagedNodeKeepsRunningWithABadIndexBlock() throws Exception {
-    stopWithPostingBlocksAndOnePeer();
-    stopPeer();
-    for (int node = 0; node < 2; node++) {
-      Files.writeString(getDataDirectory(node).resolve("shard0/corrupt"), "");
-    }
-    for (Path file : listFiles(getDataDirectory().resolve("shard0/store"), ".sst")) {
-      if (Files.readString(file, ISO_8859_1).matches("(?s).*name.{0,2}posting_blocks.*")) {
-        try (FileChannel channel = FileChannel.open(file, WRITE)) {
-          channel.write(ByteBuffer.allocate(16), 0);
-        }
-      }
-    }
-    startPeer(1);
+    List<Path> badFiles = corruptTableWithADamagedPeer("posting_blocks");
 
     startNode();
     waitUntil("the node halts", () -> queryIndex() == NO_RESPONSE && !process.isAlive());
@@ -239,6 +224,42 @@ final class FatalErrorTest extends ChildNodeFixture {
     }
 
     assertThat(process.isAlive()).as(Files.readString(getLogFile())).isTrue();
+    assertThat(badFiles).as("the files that a compaction could read").noneMatch(Files::exists);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each start reads the headers of the indexes",
+      withExceptions = AssertionError.class)
+  void damagedNodeStartsWithABadIndexHeader() throws Exception {
+    corruptTableWithADamagedPeer("postings");
+    startNode();
+    process.waitFor(Duration.ofSeconds(30));
+    killNode();
+
+    startNode();
+
+    assertThat(process.waitFor(Duration.ofSeconds(60))).as("whether the node halts").isFalse();
+  }
+
+  /** Returns the corrupted files of the stopped node, whose only running peer is damaged too. */
+  private List<Path> corruptTableWithADamagedPeer(String tableName) throws Exception {
+    stopWithPostingBlocksAndOnePeer();
+    stopPeer();
+    for (int node = 0; node < 2; node++) {
+      Files.writeString(getDataDirectory(node).resolve("shard0/corrupt"), "");
+    }
+    List<Path> badFiles = new ArrayList<>();
+    for (Path file : listFiles(getDataDirectory().resolve("shard0/store"), ".sst")) {
+      if (Files.readString(file, ISO_8859_1).matches("(?s).*name.{0,2}" + tableName + ".*")) {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+          channel.write(ByteBuffer.allocate(16), 0);
+        }
+        badFiles.add(file);
+      }
+    }
+    startPeer(1);
+    return badFiles;
   }
 
   private int queryIndex() throws InterruptedException {

@@ -187,15 +187,25 @@ public final class Shard {
   public void markDamaged(boolean hasInconsistentIndex) {
     groups.markDamaged();
     if (hasInconsistentIndex) {
-      records.getIndexes().getDefinitions().forEach(router::rebuildIndex);
+      resetIndexes();
     } else if (isAwaitingRefill()) {
       router.suspendIndexBuilds();
     }
   }
 
+  /**
+   * Empties all indexes, and builds them unless that is suspended. It must precede {@link #start}.
+   */
+  public void resetIndexes() {
+    records.getIndexes().getDefinitions().forEach(router::rebuildIndex);
+  }
+
   /** See {@link io.curie.multiraft.ReplicaSuspension}. */
   public void suspendReplicas(Set<Integer> partitions) {
     groups.getSuspension().setGroupIds(partitions);
+    if (!partitions.isEmpty()) {
+      router.suspendIndexBuilds(); // A build would read their bad blocks at every start.
+    }
   }
 
   /**
@@ -244,6 +254,7 @@ public final class Shard {
    */
   public void restrictToSalvage() {
     groups.isolateReplicas();
+    router.suspendIndexBuilds(); // A build would halt at a bad block of the records.
   }
 
   private void dispatchMessage(Address sender, Message received) {

@@ -160,6 +160,34 @@ public final class RocksStorage implements AutoCloseable {
     }
   }
 
+  /** Deletes all rows of {@code table} in a store that is not open, without reading any. */
+  public void clearTable(Path directory, StoreTable table) {
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (ColumnFamilyDescriptor family : families) {
+      var options = new ColumnFamilyOptions(family.getOptions()).setDisableAutoCompactions(true);
+      descriptors.add(new ColumnFamilyDescriptor(family.getName(), options));
+    }
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
+    try {
+      RocksManifest.prepareDirectory(directory);
+      try (var database =
+          RocksDB.open(databaseOptions, directory.toString(), descriptors, handles)) {
+        byte[] name = RocksEngine.getFamilyName(table);
+        for (ColumnFamilyHandle handle : handles) {
+          if (Arrays.equals(handle.getName(), name)) {
+            database.dropColumnFamily(handle); // The next opening creates it again.
+          }
+        }
+      }
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("clear table=" + table + " in directory=" + directory, e);
+    } catch (IOException e) {
+      throw new StoreException("cannot open the store in directory=" + directory, e);
+    } finally {
+      descriptors.forEach(descriptor -> descriptor.getOptions().close());
+    }
+  }
+
   @Override
   public void close() {
     PROCESS_STORE_COUNT.addAndGet(-storeCount.getAndSet(0));

@@ -8,6 +8,7 @@ public sealed class StoreException extends RuntimeException
   private static final long serialVersionUID = 1;
 
   private @Nullable Integer partition;
+  private @Nullable StoreTable failedTable;
 
   StoreException(String message, @Nullable Throwable cause) {
     super(message, cause);
@@ -23,10 +24,16 @@ public sealed class StoreException extends RuntimeException
     return partition;
   }
 
+  /** Returns the table whose row could not be read, or null if that is unknown. */
+  public @Nullable StoreTable getTable() {
+    return failedTable;
+  }
+
   /**
    * Records that the failed read was of {@code key}, or began there, and returns this exception.
    */
   StoreException attributeToRow(StoreTable table, byte[] key) {
+    failedTable = table;
     partition =
         switch (table) {
           case RECORDS, STREAMS, CHANGES, STAGING, IDEMPOTENCY ->
