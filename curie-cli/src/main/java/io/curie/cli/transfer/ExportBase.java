@@ -18,8 +18,8 @@ import java.util.List;
  * edits, and what the import command itself must know.
  *
  * <pre>
- * base = "c" base64url(long(record hash) long(export id) bytes(context) list(long(path hash))
- *                      digests int(checksum)) ["." value probe ["." name probe]]
+ * base = ("c" | "d") base64url(long(record hash) long(export id) bytes(context)
+ *        list(long(path hash)) digests int(checksum)) ["." value probe ["." name probe]]
  * </pre>
  *
  * @param recordHash from {@link Origin#hashRecord}
@@ -39,6 +39,9 @@ record ExportBase(
   /** Names the layout, and keeps a spreadsheet from reading the text as a number or formula. */
   private static final String PREFIX = "c";
 
+  /** Makes 0.3.0 reject a row with hidden fields, which its {@code --replace} would remove. */
+  private static final String HIDDEN_FIELDS_PREFIX = "d";
+
   private static final String EARLIER_PREFIX = "b";
 
   static List<Long> hashSelection(List<FieldPath> paths) {
@@ -57,11 +60,11 @@ record ExportBase(
     }
     // A legacy encoding may have changed the probes, so the checksum does not cover them.
     String encoded = Splitter.on(CellDigests.PROBE_SEPARATOR).split(text).iterator().next();
+    boolean hasPrefix = text.startsWith(PREFIX) || text.startsWith(HIDDEN_FIELDS_PREFIX);
     try {
       var reader =
           new ByteReader(
-              Base64.getUrlDecoder()
-                  .decode(text.startsWith(PREFIX) ? encoded.substring(PREFIX.length()) : ""));
+              Base64.getUrlDecoder().decode(hasPrefix ? encoded.substring(PREFIX.length()) : ""));
       var base =
           new ExportBase(
               reader.readLong(),
@@ -84,7 +87,7 @@ record ExportBase(
     writer.writeBytes(context).writeList(selection, (hash, output) -> output.writeLong(hash));
     digests.encode(writer);
     writer.writeInt(computeChecksum(writer.array(), writer.size()));
-    return PREFIX
+    return (digests.hasHiddenFields() ? HIDDEN_FIELDS_PREFIX : PREFIX)
         + Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray())
         + digests.getProbes();
   }
