@@ -8,8 +8,10 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ScopeType;
 
@@ -23,6 +25,8 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT)
 public final class Main {
+  private static final Pattern PADDED_COMMA = Pattern.compile("(?U)\\s,|,\\s");
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -113,6 +117,22 @@ public final class Main {
         throw new CommandLine.ParameterException(
             command, option.longestName() + " has only commas");
       }
+      checkSeparators(command, option, option.longestName());
+    }
+    for (ArgSpec positional : command.getParseResult().matchedPositionals()) {
+      checkSeparators(command, positional, positional.paramLabel());
+    }
+  }
+
+  /** A field's name may start with a space, so "a, b" would name another field than b. */
+  private static void checkSeparators(CommandLine command, ArgSpec argument, String name) {
+    if (!argument.splitRegex().isEmpty()
+        && argument.originalStringValues().stream().anyMatch(PADDED_COMMA.asPredicate())) {
+      throw new CommandLine.ParameterException(
+          command,
+          name
+              + " has whitespace beside a comma; remove it, or give a name that has such"
+              + " whitespace as a separate argument");
     }
   }
 

@@ -13,11 +13,15 @@ import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import io.curie.support.FreePorts;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +75,28 @@ final class OfflineCommandsTest {
     CommandResult.execute(command.replace(" D", " " + directory))
         .assertFailure(expectedExitCode, expectedMessage);
     assertThat(directory.resolve("new")).doesNotExist();
+  }
+
+  @ParameterizedTest(name = "{0} {1}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          token create x --role read --hide   | hiv, notes
+          token create x --role read --hide   | hiv ,notes
+          token create x --role read --hide   | hiv,\u00a0notes
+          token create x --role count --field | age, region
+          export cases file.csv --fields      | age, region
+          index create cases by-age           | age, region
+          """)
+  void listWithWhitespaceBesideACommaIsRefused(String command, String list) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
+    arguments.addAll(List.of(list, "-d", directory.toString()));
+    var output = new StringWriter();
+    var writer = new PrintWriter(output);
+
+    assertThat(Main.execute(writer, writer, arguments.toArray(String[]::new))).isEqualTo(2);
+    assertThat(output.toString()).contains("has whitespace beside a comma");
   }
 
   @ParameterizedTest(name = "{0}")
