@@ -317,9 +317,19 @@ final class MutationEvaluator {
     return true;
   }
 
-  /** Removes the field of {@link #findBlankPath} with the older values that its blank hides. */
+  /**
+   * Removes the field of {@link #findBlankPath} with the older values that its blank hides. An edit
+   * that may not remove those, and replaces none, is added beside them like a concurrent one.
+   */
   private boolean tryRemoveBlank(byte[] path, boolean includesField) {
     byte[] blankPath = findBlankPath(path, includesField);
+    if (blankPath != null
+        && !delta.mayReplace()
+        && (includesField || reader.findFirst(path) == null)
+        && !TimedBlanks.hasOnlyTimedBlanks(reader, blankPath)
+        && TimedBlanks.isTimedBlank(getDisplayedEntry(blankPath))) {
+      return true;
+    }
     if (blankPath != null && replacedBlankPaths.add(ByteBuffer.wrap(blankPath))) {
       if (!TimedBlanks.hasOnlyTimedBlanks(reader, blankPath)) {
         baseline.checkIsFullyRead(blankPath);
@@ -333,14 +343,17 @@ final class MutationEvaluator {
   /** A writer that has read the values which a later blank hides does not mean to remove them. */
   private void checkBlankWasRead(byte[] path) {
     List<Entry> entries = Entries.filter(reader.list(path), entry -> !entry.isFloor());
-    Field blank =
-        new Field(hiddenObjects.listVisibleEntries(path), path.length).getDisplayedValue();
-    if (!delta.isObserved(blank.entries().getFirst())
+    if (!delta.isObserved(getDisplayedEntry(path))
         && TimedBlanks.selectOthers(entries).stream().anyMatch(baseline::existedAtRead)) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "update edits a field that a blank has superseded since its read; read the record again");
     }
+  }
+
+  private Entry getDisplayedEntry(byte[] path) {
+    var field = new Field(hiddenObjects.listVisibleEntries(path), path.length);
+    return field.getDisplayedValue().entries().getFirst();
   }
 
   /** Returns the ancestor of {@code path}, or optionally that field itself, that is blank. */
