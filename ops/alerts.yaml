@@ -111,10 +111,10 @@ groups:
         annotations:
           summary: "The scrub found a wrong replica or index in {{ $labels.site }}; see the nodes' error logs."
       - alert: CurieAuditEventsLost
-        expr: increase(curie_audit_lost_events_total[10m]) > 0
+        expr: curie_audit_unwritable > 0 or increase(curie_audit_lost_events_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} serves requests but cannot write its audit log."
+          summary: "{{ $labels.instance }} cannot write its audit log, and so refuses requests for records."
       - alert: CurieCertificateExpiring
         expr: curie_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write
  * audit/
+ * audit-journal.jsonl   the newest audit events
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
@@ -188,6 +189,10 @@ final class DataDirectory implements AutoCloseable {
 
   Path createAuditDirectory() throws IOException {
     return PrivateFiles.createDirectories(root.resolve("audit"));
+  }
+
+  Path getAuditJournal() {
+    return root.resolve("audit-journal.jsonl");
   }
 
   ShardDirectory getShard(int shard) {

@@ -128,7 +128,7 @@ final class ShardHost implements Backend {
       }
     }
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
-    AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
+    AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop);
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);
   }
 

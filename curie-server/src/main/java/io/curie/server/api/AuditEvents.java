@@ -106,6 +106,23 @@ final class AuditEvents {
     };
   }
 
+  /**
+   * Returns whether {@code request} may run while its event cannot be written. Operators need such
+   * requests to repair a site, and they read and change no record.
+   */
+  static boolean isDeferrable(Request request) {
+    AdminOperation operation =
+        request instanceof Request.Admin admin ? admin.findOperation() : null;
+    return operation != null
+        && switch (operation.getService()) {
+          case COORDINATOR, CREDENTIALS, VERIFICATION -> true;
+          case MAINTENANCE ->
+              operation == AdminOperation.SALVAGE_IDENTIFY
+                  || operation == AdminOperation.SALVAGE_STOP;
+          case TABLE_DROPS -> false;
+        };
+  }
+
   /** Returns the table that {@code request} names, if the name is valid. */
   static @Nullable String getTable(Request request) {
     return switch (request) {

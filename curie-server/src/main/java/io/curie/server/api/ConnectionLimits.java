@@ -50,6 +50,7 @@ public final class ConnectionLimits {
   private final int maxTokenCount;
   private final MemoryPool inputMemory;
   private final MemoryPool outputMemory;
+  private final MemoryPool heldResponseMemory;
 
   /**
    * Creates the limits on {@code loop}'s thread.
@@ -61,6 +62,7 @@ public final class ConnectionLimits {
     maxTokenCount = memory.getMaxTokenCount();
     inputMemory = new MemoryPool(memory.getClientInputLimit());
     outputMemory = new MemoryPool(memory.getClientOutputLimit());
+    heldResponseMemory = new MemoryPool(memory.getClientOutputLimit());
     transferTimeoutNanos = transferTimeout.toNanos();
     loop.getScheduler().repeat(SWEEP_PERIOD, this::closeExpiredConnections);
     loop.getScheduler().repeat(PROGRESS_CHECK_PERIOD, this::closeStalledConnections);
@@ -73,6 +75,11 @@ public final class ConnectionLimits {
   /** Returns the account for the requests of one connection. */
   public MemoryPool.Account openInputAccount() {
     return inputMemory.openAccount();
+  }
+
+  /** Returns the account for one response that waits for the audit log. */
+  MemoryPool.Account openHeldResponseAccount() {
+    return heldResponseMemory.openAccount();
   }
 
   /**

@@ -14,6 +14,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.RevertJob;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
 import io.curie.server.net.ShardLoop;
@@ -52,6 +53,8 @@ public final class Gateway {
   private static final Failure NOT_READY =
       new Failure(ErrorCode.NO_QUORUM, "the node is not ready to check tokens");
   private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
+  private static final Failure AUDIT_UNWRITABLE =
+      new Failure(ErrorCode.NO_QUORUM, "the node cannot write its audit log");
   private static final Failure RESERVED_TABLE =
       new Failure(ErrorCode.INVALID_REQUEST, "table " + Limits.SYSTEM_TABLE + " is reserved");
 
@@ -300,8 +303,8 @@ public final class Gateway {
   /** Records a request that could not be parsed, and so never reaches {@link #serve}. */
   public void auditInvalidRequest(Session session, ErrorCode error) {
     Credential credential = findCredential(session, null);
-    if (audit != null && credential != null && !audit.isFull()) {
-      audit.add(
+    if (audit != null && credential != null) {
+      audit.addOrDrop(
           new AuditEvent(
               loop.getWallMillis(),
               credential.name(),
@@ -318,7 +321,11 @@ public final class Gateway {
   }
 
   public boolean isReady() {
-    return !isStopping && backend.isReady() && !backend.hasCatalogExpired() && !backend.isSlow();
+    return !isStopping
+        && (audit == null || !audit.isUnwritable())
+        && backend.isReady()
+        && !backend.hasCatalogExpired()
+        && !backend.isSlow();
   }
 
   /** Refuses further requests, and returns whether all earlier ones have their response. */
@@ -504,8 +511,13 @@ public final class Gateway {
     @Nullable Failure findRefusal() {
       String table = getAuthorizedTable(request);
       boolean isAllowed = operation.isAllowed(credential, table);
-      if (audit != null && (operation != Operation.DESCRIBE || !isAllowed) && audit.isFull()) {
-        return OVERLOADED;
+      if (audit != null && (operation != Operation.DESCRIBE || !isAllowed)) {
+        if (audit.isUnwritable() && !(isAllowed && AuditEvents.isDeferrable(request))) {
+          return AUDIT_UNWRITABLE;
+        }
+        if (audit.isFull()) {
+          return OVERLOADED;
+        }
       }
       if (isAllowed && Limits.SYSTEM_TABLE.equals(table)) {
         return RESERVED_TABLE;
@@ -578,18 +590,42 @@ public final class Gateway {
 
     private void respond(Response result) {
       Response response = restrictResponse(result);
+      if (runningWrite != null) {
+        runningWrite.markEnded();
+      }
+      if (audit != null && isAudited(response)) {
+        sendAfterAudit(audit, response);
+      } else {
+        send(response);
+      }
+    }
+
+    /** No data leaves the node without its event, but a write always reports its outcome. */
+    private void sendAfterAudit(AuditBuffer buffer, Response response) {
+      MemoryPool.Account memory = limits.openHeldResponseAccount();
+      if (isDiscardable(request) && !memory.tryAdd(ResponseSizes.estimateBytes(response))) {
+        send(OVERLOADED);
+        return;
+      }
+      for (AuditEvent event : createEvents(response)) {
+        buffer.add(event, index -> AuditEvents.isKeyUnread(request, response, index));
+      }
+      buffer.awaitWrite(
+          isWritten -> {
+            memory.shrinkTo(0);
+            send(isWritten || !isWithheldWithoutAudit() ? response : AUDIT_UNWRITABLE);
+          });
+    }
+
+    private boolean isWithheldWithoutAudit() {
+      return request instanceof Request.Admin
+          ? isReadOnly && !AuditEvents.isDeferrable(request)
+          : isDiscardable(request);
+    }
+
+    private void send(Response response) {
       activeRequestCount--;
       metrics.recordDuration(operation, loop.getMonotonicNanos() - startNanos);
-      if (audit != null) {
-        if (runningWrite != null) {
-          runningWrite.markEnded();
-        }
-        if (isAudited(response)) {
-          for (AuditEvent event : createEvents(response)) {
-            audit.add(event, index -> AuditEvents.isKeyUnread(request, response, index));
-          }
-        }
-      }
       callback.accept(response);
     }
 
@@ -597,7 +633,7 @@ public final class Gateway {
     private boolean isAudited(Response response) {
       return operation == Operation.DESCRIBE
           ? response instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN
-          : !response.equals(OVERLOADED);
+          : !response.equals(OVERLOADED) && !response.equals(AUDIT_UNWRITABLE);
     }
 
     private List<AuditEvent> createEvents(@Nullable Response response) {

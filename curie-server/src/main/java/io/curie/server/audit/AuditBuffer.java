@@ -1,18 +1,27 @@
 package io.curie.server.audit;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
-/** Collects one shard's events, so that the hand-off to the log's thread is rare. */
+/**
+ * Collects one shard's events, and hands them to the log's thread once that has written the
+ * previous batch, so batches grow with the load.
+ */
 public final class AuditBuffer {
-  private static final int MAX_BATCH_ITEM_COUNT = 32_768;
-
   /**
    * A key counts as one more item for each multiple of this length, which bounds a queue's bytes.
    */
   private static final int ITEM_CHAR_COUNT = KeyQuota.FREE_CHAR_COUNT;
+
+  /** Periods are counted instead of time, so that a pause of the process is no stall. */
+  private static final int MAX_STALLED_PERIOD_COUNT = 16;
 
   /** A write whose start is recorded unless it ends soon. */
   public static final class RunningWrite {
@@ -29,6 +38,15 @@ public final class AuditBuffer {
 
   private final KeyQuota keyQuota = new KeyQuota();
   private final AuditLog log;
+  private final Runnable flushTrigger;
+  private final Executor executor;
+
+  /** The callbacks that wait for each batch that the log has not answered, oldest first. */
+  private final Queue<List<Consumer<Boolean>>> batchCallbacks = new ArrayDeque<>();
+
+  private List<Consumer<Boolean>> callbacks = new ArrayList<>();
+  private int stalledPeriodCount;
+  private volatile boolean isStalled;
   private List<AuditEvent> events = new ArrayList<>();
   private int itemCount;
 
@@ -38,13 +56,52 @@ public final class AuditBuffer {
   /** Those of the period before. */
   private List<RunningWrite> olderWrites = List.of();
 
-  AuditBuffer(AuditLog log) {
+  /**
+   * @param triggerFactory returns a trigger that runs its argument after the shard's current tasks
+   * @param executor runs a task on the shard's thread
+   */
+  AuditBuffer(AuditLog log, UnaryOperator<Runnable> triggerFactory, Executor executor) {
     this.log = log;
+    this.executor = executor;
+    flushTrigger = triggerFactory.apply(this::appendBatchIfIdle);
+  }
+
+  /** Returns whether the log's writes fail or hang. Thread-safe. */
+  public boolean isUnwritable() {
+    return isStalled || log.isFailing();
+  }
+
+  /** Returns whether a callback of {@link #awaitWrite} may not have run. */
+  public boolean hasWaitingCallbacks() {
+    return !callbacks.isEmpty() || !batchCallbacks.isEmpty();
+  }
+
+  /**
+   * Tells {@code callback}, possibly during this call, whether the events of the preceding {@link
+   * #add} calls would survive a crash. If not, the log writes them later.
+   */
+  public void awaitWrite(Consumer<Boolean> callback) {
+    if (isUnwritable()) {
+      callback.accept(false);
+    } else {
+      callbacks.add(callback);
+      flushTrigger.run();
+    }
+  }
+
+  /** Adds the event of a request that had no effect, unless the log's queue must not grow. */
+  public void addOrDrop(AuditEvent event) {
+    if (isFull() || isUnwritable()) {
+      log.countLostEvent();
+    } else {
+      add(event);
+      flushTrigger.run();
+    }
   }
 
   /** Returns whether new requests must be refused until the log has caught up. */
   public boolean isFull() {
-    return log.isFull();
+    return log.isFull(itemCount);
   }
 
   public void add(AuditEvent event) {
@@ -61,9 +118,6 @@ public final class AuditBuffer {
     }
     events.add(bounded);
     itemCount += 1 + keyItemCount;
-    if (itemCount >= MAX_BATCH_ITEM_COUNT) {
-      appendBatch();
-    }
   }
 
   /**
@@ -76,12 +130,24 @@ public final class AuditBuffer {
     return write;
   }
 
+  /** The shard's thread must have stopped. */
   void flushAll() {
-    flush();
-    flush();
+    appendEvents();
+    appendEvents();
   }
 
+  /** Runs once per period. */
   void flush() {
+    if (!batchCallbacks.isEmpty() && !isStalled) {
+      isStalled = ++stalledPeriodCount >= MAX_STALLED_PERIOD_COUNT;
+    }
+    appendEvents();
+    if (isStalled) {
+      batchCallbacks.forEach(waiting -> runCallbacks(waiting, /* isWritten= */ false));
+    }
+  }
+
+  private void appendEvents() {
     olderWrites.forEach(write -> write.startEvents.get().forEach(this::add));
     olderWrites = recentWrites;
     recentWrites = new ArrayList<>();
@@ -96,9 +162,29 @@ public final class AuditBuffer {
     return count;
   }
 
+  private void appendBatchIfIdle() {
+    if (batchCallbacks.isEmpty()) {
+      appendBatch();
+    }
+  }
+
+  private void finishBatch(boolean isWritten) {
+    stalledPeriodCount = 0;
+    isStalled = false;
+    runCallbacks(batchCallbacks.remove(), isWritten);
+    flushTrigger.run();
+  }
+
+  private static void runCallbacks(List<Consumer<Boolean>> waiting, boolean isWritten) {
+    waiting.forEach(callback -> callback.accept(isWritten));
+    waiting.clear();
+  }
+
   private void appendBatch() {
     if (itemCount > 0) {
-      log.append(events, itemCount);
+      batchCallbacks.add(callbacks);
+      callbacks = new ArrayList<>();
+      log.append(events, itemCount, isWritten -> executor.execute(() -> finishBatch(isWritten)));
       events = new ArrayList<>();
       itemCount = 0;
     }

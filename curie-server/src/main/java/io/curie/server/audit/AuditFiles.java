@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,9 +25,11 @@ final class AuditFiles {
   private final Path directory;
   private final String prefix;
   private final long maxFileBytes;
+  private final Executor syncExecutor;
   private @Nullable FileChannel file;
 
-  AuditFiles(Path directory, String prefix, long maxFileBytes) {
+  AuditFiles(Path directory, String prefix, long maxFileBytes, Executor syncExecutor) {
+    this.syncExecutor = syncExecutor;
     this.directory = directory;
     this.prefix = prefix;
     this.maxFileBytes = maxFileBytes;
@@ -37,14 +40,34 @@ final class AuditFiles {
     return file == null || file.size() >= maxFileBytes;
   }
 
+  /** A failure leaves no torn frame, which would hide every later frame of the same file. */
   void writeFrame(ByteBuffer frame) throws IOException {
     if (file == null || needsNewFile()) {
       closeFile();
       file = createNextFile();
-      FileSync.syncPath(directory);
+      syncExecutor.execute(this::syncDirectory);
     }
-    while (frame.hasRemaining()) {
-      file.write(frame);
+    long offset = file.size();
+    try {
+      while (frame.hasRemaining()) {
+        file.write(frame);
+      }
+    } catch (IOException e) {
+      try {
+        file.truncate(offset);
+      } catch (IOException truncationError) {
+        e.addSuppressed(truncationError);
+        closeFile();
+      }
+      throw e;
+    }
+  }
+
+  private void syncDirectory() {
+    try {
+      FileSync.syncPath(directory);
+    } catch (IOException e) {
+      LOG.error("syncing the audit directory failed: {}", e.toString());
     }
   }
 
@@ -75,11 +98,16 @@ final class AuditFiles {
   }
 
   void closeFile() {
-    try (FileChannel closing = file) {
-      file = null;
-      if (closing != null) {
-        closing.force(false);
-      }
+    FileChannel closing = file;
+    file = null;
+    if (closing != null) {
+      syncExecutor.execute(() -> syncAndClose(closing));
+    }
+  }
+
+  private static void syncAndClose(FileChannel closing) {
+    try (closing) {
+      closing.force(false);
     } catch (IOException e) {
       LOG.error("closing an audit file failed: {}", e.toString());
     }

@@ -1,29 +1,36 @@
 package io.curie.server.audit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.google.common.collect.Lists;
-import io.curie.runtime.Scheduler;
 import io.curie.server.json.JsonValues;
+import io.curie.server.net.ShardLoop;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes events as JSON Lines on its own thread. Each batch is a complete zstd frame, so {@code
- * zstdcat} reads a file that is still open or was cut short by a crash. Thread-safe.
+ * Writes events as JSON Lines on its own thread: at once to the {@link AuditJournal}, and from
+ * there to the files in complete zstd frames, so {@code zstdcat} reads a file that is still open.
+ * Events that it cannot write stay in memory for the next attempt. Thread-safe.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
@@ -37,24 +44,51 @@ public final class AuditLog implements AutoCloseable {
   /** The keys of backups and restores displace at most one of this many parts of the budget. */
   private static final int TRANSFER_BUDGET_DIVISOR = 4;
 
+  private static final int MAX_JOURNAL_BYTES = 128 << 10;
+  private static final int MIN_FRAMES_PER_FILE = 64;
   private static final long MAX_QUEUED_ITEM_COUNT = 500_000;
 
   private final AuditFiles eventFiles;
   private final AuditFiles transferFiles;
   private final long retainedBytes;
   private final Counter lostEvents;
-  private final ExecutorService writer =
+  private final AuditJournal journal;
+  private final long maxJournalBytes;
+
+  /** Requests wait for this thread, so its name must not mark it as a background thread. */
+  private final ScheduledExecutorService writer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("log-audit").daemon().factory());
+
+  /** Syncs files. */
+  private final ExecutorService maintainer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("audit").daemon().factory());
+
   private final AtomicLong queuedItemCount = new AtomicLong();
   private final List<AuditBuffer> buffers = new CopyOnWriteArrayList<>();
-  private boolean isFailing;
+  private volatile boolean isFailing;
+
+  // The log's thread owns the remaining fields.
+  private final List<AuditEvent> pendingTransfers = new ArrayList<>();
+
+  /** The lines that no frame has yet. The journal has them too, unless the log is failing. */
+  private ByteArrayOutputStream pendingLines = new ByteArrayOutputStream();
+
+  private boolean isJournalRead;
+  private long unwrittenEventCount;
+  private long unwrittenItemCount;
 
   /**
    * Uses the existing {@code directory}, and deletes its oldest files above {@code retainedBytes}.
+   * It adds the events that a crash has left in {@code journalFile}.
    */
-  public AuditLog(Path directory, long retainedBytes, PrometheusRegistry registry) {
-    eventFiles = new AuditFiles(directory, "audit", retainedBytes / FILES_PER_BUDGET);
-    transferFiles = new AuditFiles(directory, "admin-keys", retainedBytes / FILES_PER_BUDGET);
+  public AuditLog(
+      Path directory, Path journalFile, long retainedBytes, PrometheusRegistry registry) {
+    long maxFileBytes = retainedBytes / FILES_PER_BUDGET;
+    eventFiles = new AuditFiles(directory, "audit", maxFileBytes, maintainer);
+    transferFiles = new AuditFiles(directory, "admin-keys", maxFileBytes, maintainer);
+    journal = new AuditJournal(journalFile);
+    maxJournalBytes = Math.min(MAX_JOURNAL_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
     this.retainedBytes = retainedBytes;
     lostEvents =
         Counter.builder()
@@ -62,64 +96,141 @@ public final class AuditLog implements AutoCloseable {
             .help("Audit events that could not be written")
             .withoutExemplars()
             .register(registry);
+    GaugeWithCallback.builder()
+        .name("curie_audit_unwritable")
+        .help("1 while the node refuses requests because it cannot write its audit log")
+        .callback(
+            gauge ->
+                gauge.call(
+                    isFailing || buffers.stream().anyMatch(AuditBuffer::isUnwritable) ? 1 : 0))
+        .register(registry);
+    writer.execute(this::flushJournal);
+    long periodMillis = FLUSH_PERIOD.toMillis();
+    var _ =
+        writer.scheduleWithFixedDelay(this::flushJournal, periodMillis, periodMillis, MILLISECONDS);
   }
 
-  /** Returns a buffer for the thread that runs {@code scheduler}. */
-  public AuditBuffer createBuffer(Scheduler scheduler) {
-    var buffer = new AuditBuffer(this);
+  /** Returns a buffer for {@code loop}, on whose thread this must run. */
+  public AuditBuffer createBuffer(ShardLoop loop) {
+    var buffer = new AuditBuffer(this, loop::createFlushTrigger, loop.getGuardedExecutor());
     buffers.add(buffer);
-    scheduler.repeat(FLUSH_PERIOD, buffer::flush);
+    loop.getScheduler().repeat(FLUSH_PERIOD, buffer::flush);
     return buffer;
   }
 
-  boolean isFull() {
-    return queuedItemCount.get() > MAX_QUEUED_ITEM_COUNT;
+  boolean isFull(int bufferedItemCount) {
+    return queuedItemCount.get() + bufferedItemCount > MAX_QUEUED_ITEM_COUNT;
   }
 
-  /** Queues {@code events}, which hold {@code itemCount} events and keys in total. */
-  void append(List<AuditEvent> events, int itemCount) {
+  /** Returns whether the last attempt to write has failed. */
+  boolean isFailing() {
+    return isFailing;
+  }
+
+  void countLostEvent() {
+    lostEvents.inc();
+  }
+
+  /**
+   * Queues {@code events}, which hold {@code itemCount} events and keys in total. {@code callback}
+   * runs on the log's thread, and learns whether they would now survive a crash of the process.
+   */
+  void append(List<AuditEvent> events, int itemCount, Consumer<Boolean> callback) {
     queuedItemCount.addAndGet(itemCount);
     writer.execute(
         () -> {
+          unwrittenEventCount += events.size();
+          unwrittenItemCount += itemCount;
           writeBatch(events);
-          queuedItemCount.addAndGet(-itemCount);
+          callback.accept(!isFailing);
+          if (!isFailing && pendingLines.size() >= maxJournalBytes) {
+            flushJournal();
+          }
         });
   }
 
   private void writeBatch(List<AuditEvent> events) {
     try {
-      writeEvents(
-          eventFiles,
-          Lists.transform(
-              events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event));
-      writeEvents(transferFiles, events.stream().filter(AuditEvent::isTransfer).toList());
-      isFailing = false;
-    } catch (IOException e) {
-      lostEvents.inc(events.size());
+      byte[] lines =
+          encodeLines(
+              Lists.transform(
+                  events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event));
+      pendingLines.writeBytes(lines);
+      events.stream().filter(AuditEvent::isTransfer).forEach(pendingTransfers::add);
       if (!isFailing) {
-        LOG.error("audit events are being lost: {}", e.toString());
+        writeTransfers();
+        journal.appendLines(lines);
+        markWritten();
       }
-      isFailing = true;
-      // A torn frame would hide every later frame of the same file.
-      closeFiles();
+    } catch (IOException | RuntimeException e) {
+      markFailing(e);
     }
   }
 
-  private void writeEvents(AuditFiles files, List<AuditEvent> events) throws IOException {
-    if (events.isEmpty()) {
+  /** Moves the journal's lines into a frame, which also ends a failure. */
+  private void flushJournal() {
+    if (isJournalRead && !isFailing && pendingLines.size() == 0) {
       return;
     }
+    try {
+      if (!isJournalRead) {
+        var lines = new ByteArrayOutputStream();
+        lines.writeBytes(journal.readLines());
+        pendingLines.writeTo(lines);
+        pendingLines = lines;
+        isJournalRead = true;
+      }
+      writeTransfers();
+      if (pendingLines.size() > 0) {
+        writeFrame(eventFiles, pendingLines.toByteArray());
+        pendingLines = new ByteArrayOutputStream();
+      }
+      markWritten();
+      journal.clear();
+      if (isFailing) {
+        LOG.info("the audit log can be written again");
+        isFailing = false;
+      }
+    } catch (IOException | RuntimeException e) {
+      markFailing(e);
+    }
+  }
+
+  private void writeTransfers() throws IOException {
+    if (!pendingTransfers.isEmpty()) {
+      writeFrame(transferFiles, encodeLines(pendingTransfers));
+      pendingTransfers.clear();
+    }
+  }
+
+  private void markWritten() {
+    queuedItemCount.addAndGet(-unwrittenItemCount);
+    unwrittenItemCount = 0;
+    unwrittenEventCount = 0;
+  }
+
+  private void markFailing(Exception cause) {
+    if (!isFailing) {
+      LOG.error("requests are refused until the audit log can be written: {}", cause.toString());
+    }
+    isFailing = true;
+  }
+
+  private void writeFrame(AuditFiles files, byte[] lines) throws IOException {
     if (files.needsNewFile()) {
       freeSpaceForNewFile();
     }
-    files.writeFrame(encodeBatch(events));
+    var frame = new ByteArrayOutputStream();
+    try (var output =
+        new ZstdOutputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE, ZSTD_LEVEL)) {
+      output.write(lines);
+    }
+    files.writeFrame(ByteBuffer.wrap(frame.toByteArray()));
   }
 
-  private static ByteBuffer encodeBatch(List<AuditEvent> events) throws IOException {
-    var frame = new ByteArrayOutputStream();
-    try (JsonGenerator json =
-        JsonValues.createGenerator(
-            new ZstdOutputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE, ZSTD_LEVEL))) {
+  private static byte[] encodeLines(List<AuditEvent> events) throws IOException {
+    var lines = new ByteArrayOutputStream();
+    try (JsonGenerator json = JsonValues.createGenerator(lines)) {
       json.setRootValueSeparator(null);
       long timeMillis = Long.MIN_VALUE;
       String time = "";
@@ -131,7 +242,7 @@ public final class AuditLog implements AutoCloseable {
         event.writeTo(json, time);
       }
     }
-    return ByteBuffer.wrap(frame.toByteArray());
+    return lines.toByteArray();
   }
 
   private void freeSpaceForNewFile() throws IOException {
@@ -149,6 +260,16 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void closeFiles() {
+    flushJournal();
+    if (unwrittenEventCount > 0) {
+      lostEvents.inc(unwrittenEventCount);
+      LOG.error("{} audit events are lost, because the log cannot be written", unwrittenEventCount);
+    }
+    try {
+      journal.closeFile();
+    } catch (IOException e) {
+      LOG.error("closing the audit journal failed: {}", e.toString());
+    }
     eventFiles.closeFile();
     transferFiles.closeFile();
   }
@@ -159,5 +280,6 @@ public final class AuditLog implements AutoCloseable {
     buffers.forEach(AuditBuffer::flushAll);
     writer.execute(this::closeFiles);
     writer.close();
+    maintainer.close();
   }
 }

@@ -22,6 +22,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.memory.MemoryBudget;
+import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditLog;
 import io.curie.server.audit.AuditLogTest;
 import io.curie.server.net.ShardLoop;
@@ -29,9 +30,11 @@ import io.curie.server.net.StallDetector;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
 import io.curie.shard.rpc.ClientCallback;
+import io.curie.support.Polling;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,12 +56,14 @@ final class GatewayTest implements Backend {
   private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
 
   @TempDir private Path directory;
+  @TempDir private Path journalDirectory;
   private final List<Throwable> fatalErrors = new ArrayList<>();
   private final ShardLoop loop = new ShardLoop(0, fatalErrors::add);
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Session session = new Session("token", channel);
   private final List<Response> responses = new ArrayList<>();
   private AuditLog auditLog;
+  private AuditBuffer auditBuffer;
   private Gateway gateway;
   private Role role = Role.ADMIN;
   private List<String> tables = List.of();
@@ -77,7 +82,8 @@ final class GatewayTest implements Backend {
   void createGateway() {
     new StallDetector(List.of(), Duration.ofHours(1), () -> 0).trackChannel(channel);
     var registry = new PrometheusRegistry();
-    auditLog = new AuditLog(directory, 1 << 30, registry);
+    auditLog = new AuditLog(directory, journalDirectory.resolve("journal"), 1 << 30, registry);
+    auditBuffer = loop.submit(() -> auditLog.createBuffer(loop)).syncUninterruptibly().getNow();
     runOnLoop(
         () ->
             gateway =
@@ -85,7 +91,7 @@ final class GatewayTest implements Backend {
                     loop,
                     this,
                     Credential.hashToken("bootstrap"),
-                    auditLog.createBuffer(loop.getScheduler()),
+                    auditBuffer,
                     new RequestMetrics(registry),
                     new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1))));
   }
@@ -99,10 +105,12 @@ final class GatewayTest implements Backend {
     assertThat(fatalErrors).isEmpty();
   }
 
-  /** Waits for {@code task}, and for the tasks that it has queued. */
+  /** Waits for {@code task}, and for the tasks and audit events that it has queued. */
   private void runOnLoop(Runnable task) {
     loop.submit(task).syncUninterruptibly();
-    loop.submit(() -> {}).syncUninterruptibly();
+    while (loop.submit(auditBuffer::hasWaitingCallbacks).syncUninterruptibly().getNow()) {
+      Thread.onSpinWait();
+    }
   }
 
   /** Ends each read of the catalog that the gateway starts with {@code isSuccess}. */
@@ -272,6 +280,65 @@ final class GatewayTest implements Backend {
     role = null;
     runOnLoop(() -> responder.accept(new Response.Done()));
     assertThat(responses).containsExactly(new Response.Done());
+  }
+
+  @Test
+  void responseFollowsTheWriteOfItsEvent() {
+    List<Long> auditBytes = new ArrayList<>();
+    runOnLoop(
+        () ->
+            gateway.serve(
+                session,
+                new Request.Scan("cases", 1, null, null),
+                _ -> {
+                  // The log empties its journal only after it has written the file.
+                  long journalBytes = journalDirectory.resolve("journal").toFile().length();
+                  Path file = directory.resolve("audit-0000000001.jsonl.zst");
+                  auditBytes.add(journalBytes + file.toFile().length());
+                }));
+    runOnLoop(() -> responder.accept(PAGE));
+
+    assertThat(auditBytes).singleElement().matches(byteCount -> byteCount > 0);
+  }
+
+  @Test
+  void unwritableAuditLogRefusesRecordsButNotRepairsOrOutcomes() throws Exception {
+    var delete = new Request.DeleteRecord("cases", "case-1", null, null);
+    var written = new Response.Written(new byte[0]);
+    Files.delete(directory);
+    // One task starts both, before the write's first event can make the log fail.
+    List<Consumer<Response>> responders = new ArrayList<>();
+    runOnLoop(
+        () -> {
+          for (Request request : List.of(delete, new Request.Scan("cases", 1, null, null))) {
+            gateway.serve(session, request, responses::add);
+            responders.add(responder);
+          }
+        });
+    runAdmin("node.drain", Map.of(), Map.of());
+    Polling.waitUntil("the log fails", Duration.ofSeconds(30), () -> !gateway.isReady());
+    responses.clear();
+
+    runOnLoop(() -> responders.get(0).accept(written));
+    runOnLoop(() -> responders.get(1).accept(PAGE));
+    responder = null;
+    startRequest(delete);
+    startRequest(new Request.Get("cases", "case-1", null));
+    startRequest(new Request.Admin("backup.read", Value.from(Map.of())));
+    assertThat(responder).isNull();
+    for (String operation : List.of("status", "node.remove", "credential.revoke")) {
+      runAdmin(operation, Map.of(), Map.of());
+    }
+
+    assertThat(responses)
+        .map(each -> each instanceof Response.Failure failure ? failure.code().getWireName() : "ok")
+        .containsExactly(
+            "ok", "no_quorum", "no_quorum", "no_quorum", "no_quorum", "ok", "ok", "ok");
+    Files.createDirectory(directory);
+    Polling.waitUntil("the log resumes", Duration.ofSeconds(30), gateway::isReady);
+    assertThat(String.join("", readAuditLog()))
+        .contains("node.drain", "node.remove", "credential.revoke")
+        .contains("\"delete\",\"table\":\"cases\",\"result\":\"ok\"");
   }
 
   @Test

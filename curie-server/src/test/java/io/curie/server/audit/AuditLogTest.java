@@ -4,24 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.curie.support.Polling;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 public final class AuditLogTest {
   @TempDir private Path directory;
+  @TempDir private Path journalDirectory;
 
   /** Returns the lines of all files in {@code auditDirectory}, oldest first. */
   public static List<String> readLines(Path auditDirectory) throws IOException {
@@ -59,8 +66,10 @@ public final class AuditLogTest {
   @Test
   void writesOneLinePerEventAcrossRestarts() throws IOException {
     for (String key : List.of("a", "b\n")) {
-      try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
-        log.append(createBatch(key), 2);
+      try (var log =
+          new AuditLog(
+              directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
+        log.append(createBatch(key), 2, _ -> {});
       }
     }
 
@@ -77,8 +86,10 @@ public final class AuditLogTest {
     var second =
         new AuditEvent(
             2, "clinic", null, "::1", "admin", null, "x", "ok", List.of("a", "b"), 0, false);
-    try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
-      log.append(List.of(first, second, first), 5);
+    try (var log =
+        new AuditLog(
+            directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
+      log.append(List.of(first, second, first), 5, _ -> {});
     }
 
     String format =
@@ -92,9 +103,11 @@ public final class AuditLogTest {
 
   @Test
   void deletesTheOldestFilesBeyondItsBudget() throws IOException {
-    try (var log = new AuditLog(directory, 16_000, new PrometheusRegistry())) {
+    try (var log =
+        new AuditLog(
+            directory, journalDirectory.resolve("journal"), 16_000, new PrometheusRegistry())) {
       for (int i = 0; i < 500; i++) {
-        log.append(createBatch("key-" + i), 2);
+        log.append(createBatch("key-" + i), 2, _ -> {});
       }
     }
 
@@ -109,9 +122,14 @@ public final class AuditLogTest {
   void keysOfBackupsUseFreeSpaceAndAtMostAQuarterOfAFullLog(
       int eventCount, int minEventCount, int minTransferCount) throws IOException {
     var random = new Random(1);
-    try (var log = new AuditLog(directory, 160_000, new PrometheusRegistry())) {
+    try (var log =
+        new AuditLog(
+            directory, journalDirectory.resolve("journal"), 160_000, new PrometheusRegistry())) {
       for (int index = 0; index < eventCount + 150; index++) {
-        log.append(createBatch(new BigInteger(8_000, random).toString(36), index >= eventCount), 2);
+        log.append(
+            createBatch(new BigInteger(8_000, random).toString(36), index >= eventCount),
+            2,
+            _ -> {});
       }
     }
 
@@ -135,8 +153,10 @@ public final class AuditLogTest {
 
   @Test
   void recordsOnlyTheRunningWritesThatSpanAWholePeriod() throws IOException {
-    try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
-      var buffer = new AuditBuffer(log);
+    try (var log =
+        new AuditLog(
+            directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
+      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
       AuditBuffer.RunningWrite fastWrite = buffer.startWrite(() -> createBatch("fast"));
       buffer.startWrite(() -> createBatch("slow"));
       buffer.flush();
@@ -147,30 +167,81 @@ public final class AuditLogTest {
     assertThat(readLines(directory)).singleElement().asString().contains("slow");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "an event stays in memory until the next period",
-      withExceptions = AssertionError.class)
-  void eventOfAnAnsweredRequestSurvivesACrash() throws IOException {
-    try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
-      // The log does not know this buffer, so its close flushes no more than a crash does.
-      new AuditBuffer(log).add(createBatch("a").getFirst());
+  private AuditLog openLog(Path auditDirectory) {
+    return new AuditLog(
+        auditDirectory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry());
+  }
+
+  /** Returns whether the log has written the event. */
+  private static boolean appendAndWait(AuditLog log, String key) {
+    var isWritten = new CompletableFuture<Boolean>();
+    log.append(createBatch(key), 2, isWritten::complete);
+    return isWritten.join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"time\":", "{\"time\":\0\0}\n"})
+  void eventOfAnAnsweredRequestSurvivesACrash(String tornTail, @TempDir Path restartDirectory)
+      throws IOException {
+    Path journal = journalDirectory.resolve("journal");
+    var journalAtResponse = new CompletableFuture<String>();
+    try (var log = openLog(directory)) {
+      log.append(
+          createBatch("a"),
+          2,
+          _ -> {
+            try {
+              journalAtResponse.complete(Files.readString(journal));
+            } catch (IOException e) {
+              journalAtResponse.completeExceptionally(e);
+            }
+          });
     }
 
-    assertThat(readLines(directory)).hasSize(1);
+    Files.writeString(journal, journalAtResponse.join() + tornTail);
+    openLog(restartDirectory).close();
+    openLog(restartDirectory).close();
+
+    assertThat(readLines(restartDirectory)).hasSize(1).isEqualTo(readLines(directory));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "requests are served while their events are dropped",
-      withExceptions = AssertionError.class)
-  void unwritableLogRefusesRequests() {
-    var log = new AuditLog(directory.resolve("missing"), 1 << 20, new PrometheusRegistry());
-    try (log) {
-      log.append(createBatch("a"), 2);
+  void unwritableLogRefusesRequestsAndKeepsItsEvents() throws Exception {
+    Path missingDirectory = directory.resolve("missing");
+    try (var log = openLog(missingDirectory)) {
+      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
+      assertThat(appendAndWait(log, "a")).isTrue();
+      Polling.waitUntil("the log fails", Duration.ofSeconds(30), buffer::isUnwritable);
+      assertThat(appendAndWait(log, "b")).isFalse();
+
+      Files.createDirectory(missingDirectory);
+      Polling.waitUntil("the log resumes", Duration.ofSeconds(30), () -> !buffer.isUnwritable());
+      assertThat(appendAndWait(log, "c")).isTrue();
     }
 
-    assertThat(log.isFull()).isTrue();
+    assertThat(readLines(missingDirectory))
+        .map(line -> line.charAt(line.length() - 4))
+        .containsExactly('a', 'b', 'c');
+  }
+
+  @Test
+  void hangingLogFailsItsCallbacksAndKeepsTheirEvents() throws IOException {
+    var resumption = new CountDownLatch(1);
+    List<Boolean> results = new ArrayList<>();
+    try (var log = openLog(directory)) {
+      log.append(createBatch("a"), 2, _ -> Uninterruptibles.awaitUninterruptibly(resumption));
+      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
+      buffer.add(createBatch("b").getFirst());
+      buffer.awaitWrite(results::add);
+      for (int period = 0; period < 20; period++) {
+        buffer.flush();
+      }
+      resumption.countDown();
+      assertThat(buffer.isUnwritable()).isTrue();
+    }
+
+    assertThat(results).containsExactly(false);
+    assertThat(readLines(directory)).hasSize(2);
   }
 
   @Test
@@ -178,10 +249,12 @@ public final class AuditLogTest {
   void oneTokenEvictsNoEventOfAnother() throws IOException {
     var event =
         new AuditEvent(0, "other", null, "::1", "get", "cases", null, "ok", List.of("a"), 0, false);
-    try (var log = new AuditLog(directory, 16_000, new PrometheusRegistry())) {
-      log.append(List.of(event), 2);
+    try (var log =
+        new AuditLog(
+            directory, journalDirectory.resolve("journal"), 16_000, new PrometheusRegistry())) {
+      log.append(List.of(event), 2, _ -> {});
       for (int index = 0; index < 500; index++) {
-        log.append(createBatch("key-" + index), 2);
+        log.append(createBatch("key-" + index), 2, _ -> {});
       }
     }
 
@@ -191,8 +264,10 @@ public final class AuditLogTest {
   @Test
   void countsEventsThatItCannotWrite() {
     var registry = new PrometheusRegistry();
-    try (var log = new AuditLog(directory.resolve("missing"), 1 << 20, registry)) {
-      log.append(createBatch("a"), 2);
+    Path missingDirectory = directory.resolve("missing");
+    try (var log =
+        new AuditLog(missingDirectory, missingDirectory.resolve("journal"), 1 << 20, registry)) {
+      log.append(createBatch("a"), 2, _ -> {});
     }
 
     assertThat(((CounterSnapshot) registry.scrape().get(0)).getDataPoints().getFirst().getValue())
