@@ -3,7 +3,10 @@ package io.curie.server.audit;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.curie.storage.FileSync;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -12,15 +15,17 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One series of numbered files of the audit log. Confined to the log's thread. */
+/** One series of numbered files of the audit log. Only the log's thread uses the open file. */
 final class AuditFiles {
   private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
+  private static final int ZSTD_LEVEL = 1;
 
   private final Path directory;
   private final String prefix;
@@ -35,26 +40,38 @@ final class AuditFiles {
     this.maxFileBytes = maxFileBytes;
   }
 
+  static byte[] compressFrame(byte[] lines) throws IOException {
+    var frame = new ByteArrayOutputStream();
+    try (var output =
+        new ZstdOutputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE, ZSTD_LEVEL)) {
+      output.write(lines);
+    }
+    return frame.toByteArray();
+  }
+
   /** Returns whether the next frame starts a new file. */
   boolean needsNewFile() throws IOException {
     return file == null || file.size() >= maxFileBytes;
   }
 
+  void startNextFile() throws IOException {
+    closeFile();
+    file = createNextFile();
+    syncExecutor.execute(this::syncDirectory);
+  }
+
   /** A failure leaves no torn frame, which would hide every later frame of the same file. */
-  void writeFrame(ByteBuffer frame) throws IOException {
-    if (file == null || needsNewFile()) {
-      closeFile();
-      file = createNextFile();
-      syncExecutor.execute(this::syncDirectory);
-    }
-    long offset = file.size();
+  void writeFrame(byte[] lines) throws IOException {
+    FileChannel output = Objects.requireNonNull(file);
+    ByteBuffer frame = ByteBuffer.wrap(compressFrame(lines));
+    long offset = output.size();
     try {
       while (frame.hasRemaining()) {
-        file.write(frame);
+        output.write(frame);
       }
     } catch (IOException e) {
       try {
-        file.truncate(offset);
+        output.truncate(offset);
       } catch (IOException truncationError) {
         e.addSuppressed(truncationError);
         closeFile();
@@ -125,7 +142,7 @@ final class AuditFiles {
         WRITE);
   }
 
-  private List<Path> listNewestFirst() throws IOException {
+  List<Path> listNewestFirst() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .filter(

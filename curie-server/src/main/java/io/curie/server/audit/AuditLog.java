@@ -3,8 +3,6 @@ package io.curie.server.audit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.google.common.collect.Lists;
 import io.curie.server.json.JsonValues;
 import io.curie.server.net.ShardLoop;
@@ -13,9 +11,10 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,16 +37,22 @@ public final class AuditLog implements AutoCloseable {
   /** A running write is recorded within two periods. */
   private static final Duration FLUSH_PERIOD = Duration.ofMillis(125);
 
-  private static final int ZSTD_LEVEL = 1;
   private static final int FILES_PER_BUDGET = 16;
 
   /** The keys of backups and restores displace at most one of this many parts of the budget. */
   private static final int TRANSFER_BUDGET_DIVISOR = 4;
 
+  /** The {@link AuditArchive} of a full log has one of this many parts of the budget. */
+  private static final int ARCHIVE_BUDGET_DIVISOR = 4;
+
+  /** The archive merges the files below one of this many parts of the budget. */
+  private static final int ARCHIVE_FILE_DIVISOR = 16_384;
+
   private static final int MAX_JOURNAL_BYTES = 128 << 10;
   private static final int MIN_FRAMES_PER_FILE = 64;
   private static final long MAX_QUEUED_ITEM_COUNT = 500_000;
 
+  private final Path directory;
   private final AuditFiles eventFiles;
   private final AuditFiles transferFiles;
   private final long retainedBytes;
@@ -60,7 +65,7 @@ public final class AuditLog implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("log-audit").daemon().factory());
 
-  /** Syncs files. */
+  /** Syncs, archives and deletes files. */
   private final ExecutorService maintainer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("audit").daemon().factory());
 
@@ -79,8 +84,8 @@ public final class AuditLog implements AutoCloseable {
   private long unwrittenItemCount;
 
   /**
-   * Uses the existing {@code directory}, and deletes its oldest files above {@code retainedBytes}.
-   * It adds the events that a crash has left in {@code journalFile}.
+   * Uses the existing {@code directory}, and deletes old events above {@code retainedBytes}. It
+   * adds the events that a crash has left in {@code journalFile}.
    */
   public AuditLog(
       Path directory, Path journalFile, long retainedBytes, PrometheusRegistry registry) {
@@ -89,6 +94,7 @@ public final class AuditLog implements AutoCloseable {
     transferFiles = new AuditFiles(directory, "admin-keys", maxFileBytes, maintainer);
     journal = new AuditJournal(journalFile);
     maxJournalBytes = Math.min(MAX_JOURNAL_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
+    this.directory = directory;
     this.retainedBytes = retainedBytes;
     lostEvents =
         Counter.builder()
@@ -218,14 +224,14 @@ public final class AuditLog implements AutoCloseable {
 
   private void writeFrame(AuditFiles files, byte[] lines) throws IOException {
     if (files.needsNewFile()) {
-      freeSpaceForNewFile();
+      files.startNextFile();
+      long maxBytes =
+          retainedBytes
+              - eventFiles.getRemainingFileBytes()
+              - transferFiles.getRemainingFileBytes();
+      maintainer.execute(() -> freeSpace(maxBytes));
     }
-    var frame = new ByteArrayOutputStream();
-    try (var output =
-        new ZstdOutputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE, ZSTD_LEVEL)) {
-      output.write(lines);
-    }
-    files.writeFrame(ByteBuffer.wrap(frame.toByteArray()));
+    files.writeFrame(lines);
   }
 
   private static byte[] encodeLines(List<AuditEvent> events) throws IOException {
@@ -245,18 +251,32 @@ public final class AuditLog implements AutoCloseable {
     return lines.toByteArray();
   }
 
-  private void freeSpaceForNewFile() throws IOException {
-    long maxBytes =
-        retainedBytes
-            - retainedBytes / FILES_PER_BUDGET
-            - eventFiles.getRemainingFileBytes()
-            - transferFiles.getRemainingFileBytes();
-    transferFiles.deleteOldFiles(
-        maxBytes
-            - Math.min(
-                eventFiles.getTotalBytes(),
-                retainedBytes - retainedBytes / TRANSFER_BUDGET_DIVISOR));
-    eventFiles.deleteOldFiles(maxBytes - transferFiles.getTotalBytes());
+  private void freeSpace(long maxBytes) {
+    try {
+      var archive = new AuditArchive(directory, retainedBytes / ARCHIVE_FILE_DIVISOR);
+      long eventBytes = eventFiles.getTotalBytes();
+      long maxTransferBytes =
+          maxBytes
+              - Math.min(
+                  eventBytes + archive.getTotalBytes(),
+                  retainedBytes - retainedBytes / TRANSFER_BUDGET_DIVISOR);
+      transferFiles.deleteOldFiles(maxTransferBytes);
+      // The log's thread keeps writing, and the next cleanup deletes what it adds meanwhile.
+      long maxEventBytes = maxBytes - Math.min(maxTransferBytes, transferFiles.getTotalBytes());
+      var paths = new ArrayDeque<>(eventFiles.listNewestFirst());
+      while (eventBytes + archive.getTotalBytes() > maxEventBytes) {
+        if (archive.getTotalBytes() > retainedBytes / ARCHIVE_BUDGET_DIVISOR) {
+          archive.evictFile();
+        } else if (paths.size() > 1) {
+          eventBytes -= Files.size(paths.getLast());
+          archive.importFile(paths.removeLast());
+        } else {
+          break;
+        }
+      }
+    } catch (IOException e) {
+      LOG.error("the audit log keeps its old files until its next file starts: {}", e.toString());
+    }
   }
 
   private void closeFiles() {

@@ -1,6 +1,7 @@
 package io.curie.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -14,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 public final class AuditLogTest {
   @TempDir private Path directory;
@@ -245,7 +247,6 @@ public final class AuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "all tokens share one budget", withExceptions = AssertionError.class)
   void oneTokenEvictsNoEventOfAnother() throws IOException {
     var event =
         new AuditEvent(0, "other", null, "::1", "get", "cases", null, "ok", List.of("a"), 0, false);
@@ -259,6 +260,49 @@ public final class AuditLogTest {
     }
 
     assertThat(readLines(directory)).filteredOn(line -> line.contains("other")).hasSize(1);
+  }
+
+  @Test
+  void floodAcrossRestartsKeepsEachEventOfSmallerTokensOnce() throws IOException {
+    var random = new Random(1);
+    int budgetBytes = 4 << 20;
+    List<String> expectedKeys = new ArrayList<>();
+    for (int run = 0; run < 4; run++) {
+      try (var log =
+          new AuditLog(
+              directory,
+              journalDirectory.resolve("journal"),
+              budgetBytes,
+              new PrometheusRegistry())) {
+        for (int index = 0; index < 300; index++) {
+          var key = new byte[16 << 10];
+          random.nextBytes(key);
+          log.append(createBatch(HexFormat.of().formatHex(key)), 2, _ -> {});
+          expectedKeys.add("é" + expectedKeys.size());
+          List<String> keys = List.of(expectedKeys.getLast());
+          String credential = "other" + index % 7;
+          var event =
+              new AuditEvent(0, credential, null, "::1", "get", "t", null, "ok", keys, 0, false);
+          log.append(List.of(event), 2, _ -> {});
+        }
+      }
+      // A crash has torn the last frame.
+      try (Stream<Path> files = Files.list(directory)) {
+        Path newest = files.max(Path::compareTo).orElseThrow();
+        if (run == 0) {
+          Files.write(newest, Arrays.copyOf(Files.readAllBytes(newest), 20), APPEND);
+        }
+      }
+    }
+
+    assertThat(readLines(directory))
+        .filteredOn(line -> line.contains("other"))
+        .map(line -> line.substring(line.indexOf('[') + 2, line.length() - 3))
+        .containsExactlyInAnyOrderElementsOf(expectedKeys);
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).sum())
+          .isBetween(budgetBytes * 3L / 4, budgetBytes + (32L << 10));
+    }
   }
 
   @Test
