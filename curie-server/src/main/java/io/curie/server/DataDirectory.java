@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write
  * audit/
- * audit-journal.jsonl   the newest audit events
+ * audit-journal-N       the newest audit events
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
@@ -191,8 +191,8 @@ final class DataDirectory implements AutoCloseable {
     return PrivateFiles.createDirectories(root.resolve("audit"));
   }
 
-  Path getAuditJournal() {
-    return root.resolve("audit-journal.jsonl");
+  Path getAuditJournalPrefix() {
+    return root.resolve("audit-journal");
   }
 
   ShardDirectory getShard(int shard) {

@@ -271,7 +271,7 @@ public final class Server implements AutoCloseable {
             : register(
                 new AuditLog(
                     directory.createAuditDirectory(),
-                    directory.getAuditJournal(),
+                    directory.getAuditJournalPrefix(),
                     (long) config.auditMebibytes() << 20,
                     registry));
     RocksStorage rocks =

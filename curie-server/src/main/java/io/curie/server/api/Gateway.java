@@ -14,7 +14,6 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.RevertJob;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
-import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
 import io.curie.server.net.ShardLoop;
@@ -53,8 +52,6 @@ public final class Gateway {
   private static final Failure NOT_READY =
       new Failure(ErrorCode.NO_QUORUM, "the node is not ready to check tokens");
   private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
-  private static final Failure AUDIT_UNWRITABLE =
-      new Failure(ErrorCode.NO_QUORUM, "the node cannot write its audit log");
   private static final Failure RESERVED_TABLE =
       new Failure(ErrorCode.INVALID_REQUEST, "table " + Limits.SYSTEM_TABLE + " is reserved");
 
@@ -255,15 +252,22 @@ public final class Gateway {
     }
   }
 
+  /** The client may have retried the request elsewhere so long ago that no partition knows. */
+  private static boolean closeIfStale(Session session) {
+    boolean isStale = StallDetector.isStale(session.getChannel());
+    if (isStale) {
+      session.getChannel().close();
+    }
+    return isStale;
+  }
+
   private void startCall(
       Session session,
       Credential credential,
       Request request,
       List<Value> invalidKeys,
       Consumer<Response> callback) {
-    if (StallDetector.isStale(session.getChannel())) {
-      // The client may have retried the request elsewhere so long ago that no partition knows.
-      session.getChannel().close();
+    if (closeIfStale(session)) {
       callback.accept(CallServer.EXPIRED);
       return;
     }
@@ -272,11 +276,10 @@ public final class Gateway {
     Failure refusal = call.findRefusal();
     if (refusal != null) {
       call.accept(refusal);
-    } else {
-      if (audit != null && !call.isReadOnly) {
-        call.runningWrite = audit.startWrite(() -> call.createEvents(null));
-      }
+    } else if (call.callAudit == null || call.isReadOnly) {
       call.submit(request);
+    } else {
+      call.callAudit.startWrite(failure -> call.submitAfterAudit(request, failure));
     }
   }
 
@@ -471,8 +474,8 @@ public final class Gateway {
     private final Consumer<Response> callback;
     private final long startNanos = loop.getMonotonicNanos();
     private final boolean isReadOnly;
+    private final @Nullable CallAudit callAudit;
     private Credential credential;
-    private AuditBuffer.@Nullable RunningWrite runningWrite;
 
     /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
     private Failure tokenRefusal = UNAUTHENTICATED;
@@ -495,6 +498,20 @@ public final class Gateway {
       this.callback = callback;
       operation = Operation.of(request);
       isReadOnly = isReadOnly(request);
+      callAudit =
+          audit == null ? null : new CallAudit(audit, request, operation, this::createEvents);
+    }
+
+    void submitAfterAudit(Request wrappedRequest, @Nullable Failure refusal) {
+      if (refusal != null) {
+        respond(refusal);
+      } else if (closeIfStale(session)) {
+        respond(CallServer.EXPIRED);
+      } else if (recheckToken()) {
+        respond(tokenRefusal);
+      } else {
+        submit(wrappedRequest);
+      }
     }
 
     void submit(Request wrappedRequest) {
@@ -511,13 +528,9 @@ public final class Gateway {
     @Nullable Failure findRefusal() {
       String table = getAuthorizedTable(request);
       boolean isAllowed = operation.isAllowed(credential, table);
-      if (audit != null && (operation != Operation.DESCRIBE || !isAllowed)) {
-        if (audit.isUnwritable() && !(isAllowed && AuditEvents.isDeferrable(request))) {
-          return AUDIT_UNWRITABLE;
-        }
-        if (audit.isFull()) {
-          return OVERLOADED;
-        }
+      Failure auditRefusal = callAudit == null ? null : callAudit.findRefusal(isAllowed);
+      if (auditRefusal != null) {
+        return auditRefusal;
       }
       if (isAllowed && Limits.SYSTEM_TABLE.equals(table)) {
         return RESERVED_TABLE;
@@ -590,50 +603,17 @@ public final class Gateway {
 
     private void respond(Response result) {
       Response response = restrictResponse(result);
-      if (runningWrite != null) {
-        runningWrite.markEnded();
-      }
-      if (audit != null && isAudited(response)) {
-        sendAfterAudit(audit, response);
-      } else {
+      if (callAudit == null) {
         send(response);
+      } else {
+        callAudit.finishCall(response, limits, this::send);
       }
-    }
-
-    /** No data leaves the node without its event, but a write always reports its outcome. */
-    private void sendAfterAudit(AuditBuffer buffer, Response response) {
-      MemoryPool.Account memory = limits.openHeldResponseAccount();
-      if (isDiscardable(request) && !memory.tryAdd(ResponseSizes.estimateBytes(response))) {
-        send(OVERLOADED);
-        return;
-      }
-      for (AuditEvent event : createEvents(response)) {
-        buffer.add(event, index -> AuditEvents.isKeyUnread(request, response, index));
-      }
-      buffer.awaitWrite(
-          isWritten -> {
-            memory.shrinkTo(0);
-            send(isWritten || !isWithheldWithoutAudit() ? response : AUDIT_UNWRITABLE);
-          });
-    }
-
-    private boolean isWithheldWithoutAudit() {
-      return request instanceof Request.Admin
-          ? isReadOnly && !AuditEvents.isDeferrable(request)
-          : isDiscardable(request);
     }
 
     private void send(Response response) {
       activeRequestCount--;
       metrics.recordDuration(operation, loop.getMonotonicNanos() - startNanos);
       callback.accept(response);
-    }
-
-    /** Requests that were shed are left out, so that a full audit queue cannot keep growing. */
-    private boolean isAudited(Response response) {
-      return operation == Operation.DESCRIBE
-          ? response instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN
-          : !response.equals(OVERLOADED) && !response.equals(AUDIT_UNWRITABLE);
     }
 
     private List<AuditEvent> createEvents(@Nullable Response response) {

@@ -1,5 +1,6 @@
 package io.curie.server.audit;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one shard's events, and hands them to the log's thread once that has written the
@@ -25,14 +27,14 @@ public final class AuditBuffer {
 
   /** A write whose start is recorded unless it ends soon. */
   public static final class RunningWrite {
-    private Supplier<List<AuditEvent>> startEvents;
+    private final long id;
 
-    private RunningWrite(Supplier<List<AuditEvent>> startEvents) {
+    /** Is null once the log has another event of the write. */
+    private @Nullable Supplier<List<AuditEvent>> startEvents;
+
+    private RunningWrite(long id, Supplier<List<AuditEvent>> startEvents) {
+      this.id = id;
       this.startEvents = startEvents;
-    }
-
-    public void markEnded() {
-      startEvents = List::of;
     }
   }
 
@@ -48,6 +50,7 @@ public final class AuditBuffer {
   private int stalledPeriodCount;
   private volatile boolean isStalled;
   private List<AuditEvent> events = new ArrayList<>();
+  private List<AuditLog.WriteMark> writeMarks = new ArrayList<>();
   private int itemCount;
 
   /** The writes that have started since the last period. */
@@ -78,7 +81,7 @@ public final class AuditBuffer {
 
   /**
    * Tells {@code callback}, possibly during this call, whether the events of the preceding {@link
-   * #add} calls would survive a crash. If not, the log writes them later.
+   * #add} or {@link #startWrite} calls would survive a crash. If not, the log writes them later.
    */
   public void awaitWrite(Consumer<Boolean> callback) {
     if (isUnwritable()) {
@@ -121,13 +124,25 @@ public final class AuditBuffer {
   }
 
   /**
-   * Records {@code startEvents} at the second flush from now, unless the write has ended. A crash
-   * may leave such a write applied.
+   * Records the one event of {@code startEvents} at the second flush from now or after a crash,
+   * unless the write has ended.
    */
   public RunningWrite startWrite(Supplier<List<AuditEvent>> startEvents) {
-    var write = new RunningWrite(startEvents);
+    var write = new RunningWrite(log.createWriteId(), startEvents);
     recentWrites.add(write);
+    AuditEvent event = Iterables.getOnlyElement(startEvents.get());
+    writeMarks.add(new AuditLog.WriteMark(write.id, event));
+    itemCount += 1 + countKeyItems(event);
     return write;
+  }
+
+  /** The same task must add the write's event, unless the write had no effect. */
+  public void endWrite(RunningWrite write) {
+    if (write.startEvents != null) {
+      write.startEvents = null;
+      writeMarks.add(new AuditLog.WriteMark(write.id, null));
+      itemCount++;
+    }
   }
 
   /** The shard's thread must have stopped. */
@@ -148,7 +163,12 @@ public final class AuditBuffer {
   }
 
   private void appendEvents() {
-    olderWrites.forEach(write -> write.startEvents.get().forEach(this::add));
+    for (RunningWrite write : olderWrites) {
+      if (write.startEvents != null) {
+        write.startEvents.get().forEach(this::add);
+        endWrite(write);
+      }
+    }
     olderWrites = recentWrites;
     recentWrites = new ArrayList<>();
     appendBatch();
@@ -184,8 +204,13 @@ public final class AuditBuffer {
     if (itemCount > 0) {
       batchCallbacks.add(callbacks);
       callbacks = new ArrayList<>();
-      log.append(events, itemCount, isWritten -> executor.execute(() -> finishBatch(isWritten)));
+      log.append(
+          events,
+          writeMarks,
+          itemCount,
+          isWritten -> executor.execute(() -> finishBatch(isWritten)));
       events = new ArrayList<>();
+      writeMarks = new ArrayList<>();
       itemCount = 0;
     }
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,9 @@ public final class AuditLog implements AutoCloseable {
   private static final int MIN_FRAMES_PER_FILE = 64;
   private static final long MAX_QUEUED_ITEM_COUNT = 500_000;
 
+  /** The start of a write, or its end if {@code event} is null. */
+  record WriteMark(long id, @Nullable AuditEvent event) {}
+
   private final Path directory;
   private final AuditFiles eventFiles;
   private final AuditFiles transferFiles;
@@ -69,6 +73,7 @@ public final class AuditLog implements AutoCloseable {
   private final ExecutorService maintainer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("audit").daemon().factory());
 
+  private final AtomicLong lastWriteId = new AtomicLong();
   private final AtomicLong queuedItemCount = new AtomicLong();
   private final List<AuditBuffer> buffers = new CopyOnWriteArrayList<>();
   private volatile boolean isFailing;
@@ -85,14 +90,14 @@ public final class AuditLog implements AutoCloseable {
 
   /**
    * Uses the existing {@code directory}, and deletes old events above {@code retainedBytes}. It
-   * adds the events that a crash has left in {@code journalFile}.
+   * adds the events that a crash has left in the files that start with {@code journalPrefix}.
    */
   public AuditLog(
-      Path directory, Path journalFile, long retainedBytes, PrometheusRegistry registry) {
+      Path directory, Path journalPrefix, long retainedBytes, PrometheusRegistry registry) {
     long maxFileBytes = retainedBytes / FILES_PER_BUDGET;
     eventFiles = new AuditFiles(directory, "audit", maxFileBytes, maintainer);
     transferFiles = new AuditFiles(directory, "admin-keys", maxFileBytes, maintainer);
-    journal = new AuditJournal(journalFile);
+    journal = new AuditJournal(journalPrefix);
     maxJournalBytes = Math.min(MAX_JOURNAL_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
     this.directory = directory;
     this.retainedBytes = retainedBytes;
@@ -133,6 +138,10 @@ public final class AuditLog implements AutoCloseable {
     return isFailing;
   }
 
+  long createWriteId() {
+    return lastWriteId.incrementAndGet();
+  }
+
   void countLostEvent() {
     lostEvents.inc();
   }
@@ -141,13 +150,14 @@ public final class AuditLog implements AutoCloseable {
    * Queues {@code events}, which hold {@code itemCount} events and keys in total. {@code callback}
    * runs on the log's thread, and learns whether they would now survive a crash of the process.
    */
-  void append(List<AuditEvent> events, int itemCount, Consumer<Boolean> callback) {
+  void append(
+      List<AuditEvent> events, List<WriteMark> marks, int itemCount, Consumer<Boolean> callback) {
     queuedItemCount.addAndGet(itemCount);
     writer.execute(
         () -> {
           unwrittenEventCount += events.size();
           unwrittenItemCount += itemCount;
-          writeBatch(events);
+          writeBatch(events, marks);
           callback.accept(!isFailing);
           if (!isFailing && pendingLines.size() >= maxJournalBytes) {
             flushJournal();
@@ -155,7 +165,7 @@ public final class AuditLog implements AutoCloseable {
         });
   }
 
-  private void writeBatch(List<AuditEvent> events) {
+  private void writeBatch(List<AuditEvent> events, List<WriteMark> marks) {
     try {
       byte[] lines =
           encodeLines(
@@ -163,6 +173,13 @@ public final class AuditLog implements AutoCloseable {
                   events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event));
       pendingLines.writeBytes(lines);
       events.stream().filter(AuditEvent::isTransfer).forEach(pendingTransfers::add);
+      for (WriteMark mark : marks) {
+        if (mark.event() == null) {
+          journal.addEnd(mark.id());
+        } else {
+          journal.addStart(mark.id(), encodeLines(List.of(mark.event())));
+        }
+      }
       if (!isFailing) {
         writeTransfers();
         journal.appendLines(lines);
@@ -175,13 +192,13 @@ public final class AuditLog implements AutoCloseable {
 
   /** Moves the journal's lines into a frame, which also ends a failure. */
   private void flushJournal() {
-    if (isJournalRead && !isFailing && pendingLines.size() == 0) {
+    if (!isFailing && journal.isCompact()) {
       return;
     }
     try {
       if (!isJournalRead) {
         var lines = new ByteArrayOutputStream();
-        lines.writeBytes(journal.readLines());
+        lines.writeBytes(journal.readEvents());
         pendingLines.writeTo(lines);
         pendingLines = lines;
         isJournalRead = true;
@@ -192,7 +209,7 @@ public final class AuditLog implements AutoCloseable {
         pendingLines = new ByteArrayOutputStream();
       }
       markWritten();
-      journal.clear();
+      journal.compact();
       if (isFailing) {
         LOG.info("the audit log can be written again");
         isFailing = false;
@@ -286,7 +303,7 @@ public final class AuditLog implements AutoCloseable {
       LOG.error("{} audit events are lost, because the log cannot be written", unwrittenEventCount);
     }
     try {
-      journal.closeFile();
+      journal.closeFiles();
     } catch (IOException e) {
       LOG.error("closing the audit journal failed: {}", e.toString());
     }

@@ -75,6 +75,7 @@ final class GatewayTest implements Backend {
   private boolean isAwaitingFirstSync;
   private BootstrapState bootstrapState = BootstrapState.ENABLED;
   private Runnable epochListener = () -> {};
+  private Runnable submitListener = () -> {};
   private Consumer<Response> responder;
   private Consumer<Boolean> refreshCallback;
 
@@ -282,23 +283,33 @@ final class GatewayTest implements Backend {
     assertThat(responses).containsExactly(new Response.Done());
   }
 
-  @Test
-  void responseFollowsTheWriteOfItsEvent() {
-    List<Long> auditBytes = new ArrayList<>();
-    runOnLoop(
-        () ->
-            gateway.serve(
-                session,
-                new Request.Scan("cases", 1, null, null),
-                _ -> {
-                  // The log empties its journal only after it has written the file.
-                  long journalBytes = journalDirectory.resolve("journal").toFile().length();
-                  Path file = directory.resolve("audit-0000000001.jsonl.zst");
-                  auditBytes.add(journalBytes + file.toFile().length());
-                }));
-    runOnLoop(() -> responder.accept(PAGE));
+  /** Returns the text of the journal and the log. */
+  private String readAuditFiles() {
+    var text = new StringBuilder();
+    try {
+      // The log moves events in the order of these reads.
+      for (String name : List.of("journal-0", "journal-1", "journal-0")) {
+        text.append(Files.readString(journalDirectory.resolve(name)));
+      }
+      return text + AuditLogTest.readLines(directory).toString();
+    } catch (IOException e) {
+      // A frame is being written, so the journal has its events.
+      return text.toString();
+    }
+  }
 
-    assertThat(auditBytes).singleElement().matches(byteCount -> byteCount > 0);
+  @Test
+  void writeAndResponseFollowTheirEvents() {
+    List<String> texts = new ArrayList<>();
+    submitListener = () -> texts.add(readAuditFiles());
+    var delete = new Request.DeleteRecord("cases", "case-1", null, null);
+    runOnLoop(() -> gateway.serve(session, delete, _ -> texts.add(readAuditFiles())));
+    runOnLoop(() -> responder.accept(new Response.Written(new byte[0])));
+
+    assertThat(texts)
+        .satisfiesExactly(
+            atStart -> assertThat(atStart).contains("\"started\",\"keys\":[\"case-1\"]"),
+            atEnd -> assertThat(atEnd).contains("\"ok\",\"keys\":[\"case-1\"]"));
   }
 
   @Test
@@ -306,21 +317,16 @@ final class GatewayTest implements Backend {
     var delete = new Request.DeleteRecord("cases", "case-1", null, null);
     var written = new Response.Written(new byte[0]);
     Files.delete(directory);
-    // One task starts both, before the write's first event can make the log fail.
-    List<Consumer<Response>> responders = new ArrayList<>();
-    runOnLoop(
-        () -> {
-          for (Request request : List.of(delete, new Request.Scan("cases", 1, null, null))) {
-            gateway.serve(session, request, responses::add);
-            responders.add(responder);
-          }
-        });
+    startRequest(new Request.Scan("cases", 1, null, null));
+    Consumer<Response> runningRead = responder;
+    startRequest(delete);
+    Consumer<Response> runningWrite = responder;
     runAdmin("node.drain", Map.of(), Map.of());
     Polling.waitUntil("the log fails", Duration.ofSeconds(30), () -> !gateway.isReady());
     responses.clear();
 
-    runOnLoop(() -> responders.get(0).accept(written));
-    runOnLoop(() -> responders.get(1).accept(PAGE));
+    runOnLoop(() -> runningWrite.accept(written));
+    runOnLoop(() -> runningRead.accept(PAGE));
     responder = null;
     startRequest(delete);
     startRequest(new Request.Get("cases", "case-1", null));
@@ -579,6 +585,7 @@ final class GatewayTest implements Backend {
   @Override
   public void submit(Request request, Consumer<Response> callback) {
     responder = callback;
+    submitListener.run();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.curie.support.Polling;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ public final class AuditLogTest {
       try (var log =
           new AuditLog(
               directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
-        log.append(createBatch(key), 2, _ -> {});
+        log.append(createBatch(key), List.of(), 2, _ -> {});
       }
     }
 
@@ -91,7 +92,7 @@ public final class AuditLogTest {
     try (var log =
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
-      log.append(List.of(first, second, first), 5, _ -> {});
+      log.append(List.of(first, second, first), List.of(), 5, _ -> {});
     }
 
     String format =
@@ -109,7 +110,7 @@ public final class AuditLogTest {
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 16_000, new PrometheusRegistry())) {
       for (int i = 0; i < 500; i++) {
-        log.append(createBatch("key-" + i), 2, _ -> {});
+        log.append(createBatch("key-" + i), List.of(), 2, _ -> {});
       }
     }
 
@@ -130,6 +131,7 @@ public final class AuditLogTest {
       for (int index = 0; index < eventCount + 150; index++) {
         log.append(
             createBatch(new BigInteger(8_000, random).toString(36), index >= eventCount),
+            List.of(),
             2,
             _ -> {});
       }
@@ -162,7 +164,7 @@ public final class AuditLogTest {
       AuditBuffer.RunningWrite fastWrite = buffer.startWrite(() -> createBatch("fast"));
       buffer.startWrite(() -> createBatch("slow"));
       buffer.flush();
-      fastWrite.markEnded();
+      buffer.endWrite(fastWrite);
       buffer.flush();
     }
 
@@ -177,34 +179,70 @@ public final class AuditLogTest {
   /** Returns whether the log has written the event. */
   private static boolean appendAndWait(AuditLog log, String key) {
     var isWritten = new CompletableFuture<Boolean>();
-    log.append(createBatch(key), 2, isWritten::complete);
+    log.append(createBatch(key), List.of(), 2, isWritten::complete);
     return isWritten.join();
+  }
+
+  /** Copies the files as a crash would leave them, and appends {@code tornTail} to the journal. */
+  private void copyFiles(Path target, String tornTail) {
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+      for (String suffix : List.of("-0", "-1")) {
+        Files.writeString(
+            journalDirectory.resolve("copy" + suffix),
+            Files.readString(journalDirectory.resolve("journal" + suffix)) + tornTail);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the events after a crash at the answer to the batch, and two restarts. */
+  private List<String> crashAfterBatch(
+      AuditLog log, List<AuditEvent> events, List<AuditLog.WriteMark> marks, String tornTail)
+      throws IOException {
+    Path target = Files.createDirectory(journalDirectory.resolve("audit"));
+    var answer = new CompletableFuture<Boolean>();
+    // The copy runs on the log's thread, during the callback.
+    CompletableFuture<Void> copy = answer.thenRun(() -> copyFiles(target, tornTail));
+    log.append(events, marks, 2, answer::complete);
+    copy.join();
+    for (int run = 0; run < 2; run++) {
+      new AuditLog(target, journalDirectory.resolve("copy"), 1 << 20, new PrometheusRegistry())
+          .close();
+    }
+    return readLines(target);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "{\"time\":", "{\"time\":\0\0}\n"})
-  void eventOfAnAnsweredRequestSurvivesACrash(String tornTail, @TempDir Path restartDirectory)
-      throws IOException {
-    Path journal = journalDirectory.resolve("journal");
-    var journalAtResponse = new CompletableFuture<String>();
+  void eventOfAnAnsweredRequestSurvivesACrash(String tornTail) throws IOException {
     try (var log = openLog(directory)) {
-      log.append(
-          createBatch("a"),
-          2,
-          _ -> {
-            try {
-              journalAtResponse.complete(Files.readString(journal));
-            } catch (IOException e) {
-              journalAtResponse.completeExceptionally(e);
-            }
-          });
+      assertThat(crashAfterBatch(log, createBatch("a"), List.of(), tornTail))
+          .singleElement()
+          .asString()
+          .endsWith("[\"a\"]}");
     }
+  }
 
-    Files.writeString(journal, journalAtResponse.join() + tornTail);
-    openLog(restartDirectory).close();
-    openLog(restartDirectory).close();
+  @Test
+  void startOfARunningWriteSurvivesCompactionsAndACrash() throws IOException {
+    try (var log = openLog(directory)) {
+      var running = new AuditLog.WriteMark(1, createBatch("running").getFirst());
+      var ending = new AuditLog.WriteMark(2, createBatch("ending").getFirst());
+      log.append(List.of(), List.of(running, ending), 2, _ -> {});
+      for (int index = 0; index < 3; index++) {
+        assertThat(appendAndWait(log, "k".repeat(2000))).isTrue();
+      }
 
-    assertThat(readLines(restartDirectory)).hasSize(1).isEqualTo(readLines(directory));
+      assertThat(crashAfterBatch(log, List.of(), List.of(new AuditLog.WriteMark(2, null)), ""))
+          .hasSize(4)
+          .last()
+          .asString()
+          .contains("running");
+    }
   }
 
   @Test
@@ -231,7 +269,8 @@ public final class AuditLogTest {
     var resumption = new CountDownLatch(1);
     List<Boolean> results = new ArrayList<>();
     try (var log = openLog(directory)) {
-      log.append(createBatch("a"), 2, _ -> Uninterruptibles.awaitUninterruptibly(resumption));
+      log.append(
+          createBatch("a"), List.of(), 2, _ -> Uninterruptibles.awaitUninterruptibly(resumption));
       var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
       buffer.add(createBatch("b").getFirst());
       buffer.awaitWrite(results::add);
@@ -253,9 +292,9 @@ public final class AuditLogTest {
     try (var log =
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 16_000, new PrometheusRegistry())) {
-      log.append(List.of(event), 2, _ -> {});
+      log.append(List.of(event), List.of(), 2, _ -> {});
       for (int index = 0; index < 500; index++) {
-        log.append(createBatch("key-" + index), 2, _ -> {});
+        log.append(createBatch("key-" + index), List.of(), 2, _ -> {});
       }
     }
 
@@ -277,13 +316,13 @@ public final class AuditLogTest {
         for (int index = 0; index < 300; index++) {
           var key = new byte[16 << 10];
           random.nextBytes(key);
-          log.append(createBatch(HexFormat.of().formatHex(key)), 2, _ -> {});
+          log.append(createBatch(HexFormat.of().formatHex(key)), List.of(), 2, _ -> {});
           expectedKeys.add("é" + expectedKeys.size());
           List<String> keys = List.of(expectedKeys.getLast());
           String credential = "other" + index % 7;
           var event =
               new AuditEvent(0, credential, null, "::1", "get", "t", null, "ok", keys, 0, false);
-          log.append(List.of(event), 2, _ -> {});
+          log.append(List.of(event), List.of(), 2, _ -> {});
         }
       }
       // A crash has torn the last frame.
@@ -311,7 +350,7 @@ public final class AuditLogTest {
     Path missingDirectory = directory.resolve("missing");
     try (var log =
         new AuditLog(missingDirectory, missingDirectory.resolve("journal"), 1 << 20, registry)) {
-      log.append(createBatch("a"), 2, _ -> {});
+      log.append(createBatch("a"), List.of(), 2, _ -> {});
     }
 
     assertThat(((CounterSnapshot) registry.scrape().get(0)).getDataPoints().getFirst().getValue())
