@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A user with several groups may do what any of them permits, and nothing else. */
 @Timeout(300)
@@ -267,15 +268,55 @@ final class GroupUnionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an export has contexts, and so the hidden fields of the writing group",
-      withExceptions = AssertionError.class)
   void exportHasTheFieldsOfAReadingGroup() throws Exception {
     Path file = directory.resolve("cases.jsonl");
 
     execute("clerks,readers", "export cases " + file).assertSuccess();
 
     assertThat(Files.readAllLines(file)).allMatch(line -> line.contains("secret"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jsonl", "csv"})
+  void importWritesNoExportedFieldThatItsContextHasNotRead(String format) throws Exception {
+    createTable(format);
+    Path file = directory.resolve("read-only." + format);
+    execute("clerks,readers", "export %s %s --consistent".formatted(format, file)).assertSuccess();
+    String text = Files.readString(file);
+    assertThat(text.split("secret", -1)).hasSize(5);
+    execute("update %s north --set hiv=newer --overwrite".formatted(format)).assertSuccess();
+
+    String importLine = "import %s %s".formatted(format, file);
+    Files.writeString(file, text.replace("open", "closed"));
+    execute(importLine).assertSuccess();
+    String cell = format.equals("csv") ? "\"secret\"" : "\"hiv\":\"secret\",";
+    for (String edited : List.of(text.replace("secret", "edited"), text.replace(cell, ""))) {
+      Files.writeString(file, edited);
+      assertThat(execute(importLine).toString()).contains("could only read it");
+    }
+
+    JsonNode record = execute("get %s north".formatted(format)).parseJson();
+    assertThat(record.at("/fields/status").asText()).isEqualTo("closed");
+    assertThat(record.at("/fields/hiv").asText()).isEqualTo("newer");
+    assertThat(record.path("conflicts")).isEmpty();
+    Files.writeString(file, text);
+    execute("table create copy" + format).assertSuccess();
+    execute("import copy%s %s".formatted(format, file)).assertSuccess();
+    assertThat(execute("get copy%s north".formatted(format)).output()).contains("secret");
+  }
+
+  @Test
+  void exportOmitsAFieldThatAllGroupsOfItsRecordHide() throws Exception {
+    Path file = directory.resolve("hidden.jsonl");
+
+    execute("clerks,west,analysts", "export cases " + file).assertSuccess();
+
+    assertThat(Files.readAllLines(file))
+        .hasSize(4)
+        .filteredOn(line -> line.contains("secret"))
+        .singleElement()
+        .asString()
+        .contains("west");
   }
 
   @Test

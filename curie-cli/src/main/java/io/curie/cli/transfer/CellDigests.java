@@ -43,6 +43,7 @@ final class CellDigests {
   private static final String CONFLICT_TRAIT = "conflict";
   private static final String EXTRA_TRAIT = "extra";
   private static final String HIDDEN_TRAIT = "hidden";
+  private static final String READ_ONLY_TRAIT = "read-only";
 
   /** Tests what the row had when it was exported. */
   final class Matcher {
@@ -102,7 +103,9 @@ final class CellDigests {
       return hasTrait(path, CONFLICT_TRAIT);
     }
 
-    /** Tests a conflict with its descendants, in any spelling of its numbers. */
+    /**
+     * Tests a conflict or a read-only field with its descendants, in any spelling of its numbers.
+     */
     boolean hasConflictValues(SortedMap<FieldPath, List<TypedValue>> conflict) {
       return contains(digestConflict(hash, conflict));
     }
@@ -136,7 +139,7 @@ final class CellDigests {
       hiddenFields.stream()
           .filter(
               field -> content.fields().keySet().stream().noneMatch(path -> path.startsWith(field)))
-          .forEach(field -> digests.add(digestHiddenField(field)));
+          .forEach(field -> digests.add(digestFieldTrait(HIDDEN_TRAIT, field)));
     }
     if (layout != null) {
       SpreadsheetConversions.listKeyTraits(key)
@@ -160,6 +163,22 @@ final class CellDigests {
               }
             });
     String probes = layout == null ? "" : addProbes(hash, content, digests);
+    return new CellDigests(digests.build().sorted().toArray(), probes);
+  }
+
+  /** Adds the top-level {@code fields} of {@code content} that the row's context has not read. */
+  CellDigests withReadOnlyFields(
+      Origin origin, String key, RecordContent content, List<FieldPath> fields) {
+    if (fields.isEmpty()) {
+      return this;
+    }
+    HashFunction hash = createHash(origin, key);
+    LongStream.Builder digests = LongStream.builder();
+    Arrays.stream(sortedDigests).forEach(digests);
+    for (FieldPath field : fields) {
+      digests.add(digestFieldTrait(READ_ONLY_TRAIT, field));
+      digests.add(digestConflict(hash, FieldPaths.getSubtree(content.fields(), field)));
+    }
     return new CellDigests(digests.build().sorted().toArray(), probes);
   }
 
@@ -233,7 +252,12 @@ final class CellDigests {
 
   /** Returns whether {@code path} is in a field that was hidden from the exporting token. */
   boolean wasHidden(FieldPath path) {
-    return contains(digestHiddenField(path));
+    return contains(digestFieldTrait(HIDDEN_TRAIT, path));
+  }
+
+  /** Returns whether {@code path} is in an exported field that the row's context has not read. */
+  boolean wasReadOnly(FieldPath path) {
+    return contains(digestFieldTrait(READ_ONLY_TRAIT, path));
   }
 
   private boolean contains(long digest) {
@@ -249,8 +273,8 @@ final class CellDigests {
     return computeDigest(UNKEYED_HASH, new ByteWriter().writeString(trait));
   }
 
-  private static long digestHiddenField(FieldPath path) {
-    return digestKeyTrait(HIDDEN_TRAIT + " " + path.segments().getFirst());
+  private static long digestFieldTrait(String trait, FieldPath path) {
+    return digestKeyTrait(trait + " " + path.segments().getFirst());
   }
 
   /** An empty {@code probe} gives the digest which records that the row had one. */

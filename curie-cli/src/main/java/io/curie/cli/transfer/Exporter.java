@@ -21,8 +21,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Exporter {
   private static final int CONVERTER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
+  private static final int MAX_READ_ATTEMPT_COUNT = 8;
   private static final int SAMPLE_KEY_COUNT = 100;
 
   /**
@@ -226,7 +230,8 @@ public final class Exporter {
     if (format == Format.CSV) {
       scanPages(
           ParallelScan.START,
-          records -> records.stream().map(RecordData::decodeContent).toList(),
+          Responses.fetchHiddenFields(client, table),
+          records -> records.stream().map(ExportedRecord::decodeContent).toList(),
           page -> page.content().forEach(census::addRecord));
       expectedRowCount = (double) rowCount;
       rowCount = 0;
@@ -248,13 +253,15 @@ public final class Exporter {
     var layout = new CsvLayout(columnTypes);
     long exportId = new SecureRandom().nextLong();
     List<Long> selection = fields == null ? List.of() : ExportBase.hashSelection(fields);
-    List<FieldPath> hiddenFields = Responses.fetchHiddenFields(client, table);
+    Responses.HiddenFields hiddenFields = Responses.fetchHiddenFields(client, table);
     scanPages(
         positions,
+        hiddenFields,
         records -> {
           var text = new StringJoiner("");
-          for (RecordData data : records) {
-            RecordContent content = data.decodeContent();
+          for (ExportedRecord record : records) {
+            RecordData data = record.data();
+            RecordContent content = record.decodeContent();
             var base =
                 new ExportBase(
                     origin.hashRecord(data.key()),
@@ -262,11 +269,12 @@ public final class Exporter {
                     data.context(),
                     selection,
                     CellDigests.create(
-                        origin,
-                        data.key(),
-                        content,
-                        format == Format.CSV ? layout : null,
-                        hiddenFields));
+                            origin,
+                            data.key(),
+                            content,
+                            format == Format.CSV ? layout : null,
+                            hiddenFields.fields())
+                        .withReadOnlyFields(origin, data.key(), content, record.readOnlyFields()));
             text.add(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, base);
@@ -278,9 +286,51 @@ public final class Exporter {
         handler);
   }
 
+  /**
+   * A read with a context hides what the user's writing group hides, so another read follows. Both
+   * are repeated for a record that has changed between them.
+   */
+  private List<ExportedRecord> addReadOnlyFields(
+      List<RecordData> records, List<FieldPath> hiddenFields, int attemptCount) throws IOException {
+    List<ExportedRecord> exported = new ArrayList<>();
+    List<String> changedKeys = new ArrayList<>();
+    Iterator<@Nullable RecordData> widerRecords =
+        fetchRecords(records.stream().map(RecordData::key).toList(), /* omitsContext= */ true)
+            .iterator();
+    for (RecordData data : records) {
+      RecordData wider = widerRecords.next();
+      ExportedRecord record =
+          ExportedRecord.create(
+              data, wider == null ? RecordContent.EMPTY : wider.decodeContent(), hiddenFields);
+      if (attemptCount == 1 || record.isSingleState()) {
+        exported.add(record);
+      } else {
+        changedKeys.add(data.key());
+      }
+    }
+    if (!changedKeys.isEmpty()) {
+      List<RecordData> changedRecords =
+          fetchRecords(changedKeys, /* omitsContext= */ false).stream()
+              .filter(Objects::nonNull)
+              .toList();
+      exported.addAll(addReadOnlyFields(changedRecords, hiddenFields, attemptCount - 1));
+    }
+    return exported;
+  }
+
+  private List<@Nullable RecordData> fetchRecords(List<String> keys, boolean omitsContext)
+      throws IOException {
+    return keys.isEmpty()
+        ? List.of()
+        : Responses.fetchRecords(
+            read -> snapshot.executeRead(read).join(),
+            new Request.MultiGet(table, keys, fields, omitsContext));
+  }
+
   private <T> void scanPages(
       List<Position> positions,
-      Function<List<RecordData>, T> converter,
+      Responses.HiddenFields hiddenFields,
+      Function<List<ExportedRecord>, T> converter,
       Pipeline.Handler<Page<T>> handler)
       throws IOException {
     Pipeline.Handler<Page<T>> countingHandler =
@@ -298,8 +348,12 @@ public final class Exporter {
             records.stream()
                 .limit(SAMPLE_KEY_COUNT)
                 .collect(Collectors.toMap(RecordData::key, Exporter::getStateTag));
+        List<ExportedRecord> exported =
+            hiddenFields.variesByGroup()
+                ? addReadOnlyFields(records, hiddenFields.fields(), MAX_READ_ATTEMPT_COUNT)
+                : records.stream().map(ExportedRecord::create).toList();
         pipeline.submit(
-            () -> new Page<>(converter.apply(records), records.size(), nextPositions, sample));
+            () -> new Page<>(converter.apply(exported), exported.size(), nextPositions, sample));
       }
       pipeline.finishAll();
     } catch (CurieException e) {

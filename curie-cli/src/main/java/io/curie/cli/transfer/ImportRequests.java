@@ -5,6 +5,7 @@ import static io.curie.protocol.FieldPaths.getSubtree;
 import static io.curie.protocol.FieldPaths.listAllPaths;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.cli.transfer.WritePolicy.EmptyCells;
 import io.curie.protocol.CurieException;
@@ -36,9 +37,38 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
       throw CurieException.invalidRequest(
           "the output of scan or get does not show which fields are sets, counters or unselected; use `curie export` for --replace");
     }
-    if (findExportedCells(row) == null) {
+    CellDigests.Matcher cells = findExportedCells(row);
+    if (cells == null) {
       EditedCells.checkForeignRow(row);
+    } else if (hasReadOnlyFields(row)) {
+      SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(row.content().fields());
+      fields.putAll(row.unconvertedFields());
+      for (FieldPath root :
+          fields.keySet().stream().map(ImportRequests::getRoot).distinct().toList()) {
+        if (isReadOnly(row, root) && !cells.hasConflictValues(getSubtree(fields, root))) {
+          throw createReadOnlyError(root);
+        }
+      }
     }
+  }
+
+  private boolean hasReadOnlyFields(KeyedContent row) {
+    return row.base() != null && row.base().digests().hasHiddenFields() && isEdit(row);
+  }
+
+  /** The site would take such a field for an edit, because the row's context has not read it. */
+  private boolean isReadOnly(KeyedContent row, FieldPath path) {
+    return hasReadOnlyFields(row) && requireNonNull(row.base()).digests().wasReadOnly(path);
+  }
+
+  private static FieldPath getRoot(FieldPath path) {
+    return FieldPath.of(path.segments().getFirst());
+  }
+
+  private static CurieException createReadOnlyError(FieldPath path) {
+    return CurieException.invalidRequest(
+        "%s was changed in the file, but the exporting user could only read it; change it with `curie update`, and set --skip %1$s to import the other fields"
+            .formatted(getRoot(path)));
   }
 
   /** Returns whether {@code row} is written as it is, if its record is absent. */
@@ -94,7 +124,16 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
                         || !findOverlap(fields, path).isEmpty()
                         || isCleared(row, path))
             .toList();
-    return createRequest(row.withContent(row.content().withFields(fields)), absentPaths);
+    for (FieldPath path : absentPaths) {
+      if (isReadOnly(row, path)
+          && getSubtree(fields, getRoot(path)).isEmpty()
+          && stored.fields().containsKey(path)) {
+        throw createReadOnlyError(path);
+      }
+    }
+    return createRequest(
+        row.withContent(row.content().withFields(fields)),
+        absentPaths.stream().filter(path -> !isReadOnly(row, path)).toList());
   }
 
   /** Returns why {@code row} is not written, or null if its {@code preview} allows that. */
@@ -143,10 +182,16 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
     ExportBase base = requireNonNull(row.base());
     SortedMap<FieldPath, List<TypedValue>> unconverted = new TreeMap<>(row.unconvertedFields());
     unconverted.entrySet().removeIf(row.content().fields().entrySet()::contains);
+    RecordContent content = row.content();
+    if (hasReadOnlyFields(row)) {
+      unconverted.keySet().removeIf(path -> isReadOnly(row, path));
+      content =
+          content.withFields(Maps.filterKeys(content.fields(), path -> !isReadOnly(row, path)));
+    }
     var export =
         new RecordImport.Export(
             base.exportId(), listUneditedConflicts(row), new RecordContent(unconverted, false));
-    var edit = new RecordImport(Mode.EDIT, row.content(), absentPaths, export);
+    var edit = new RecordImport(Mode.EDIT, content, absentPaths, export);
     return new ImportRecord(table, row.key(), edit, base.context(), null);
   }
 
@@ -159,6 +204,7 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(row.content().fields());
     fields.putAll(row.unconvertedFields());
     return FieldPaths.listRoots(fields).stream()
+        .filter(root -> !isReadOnly(row, root))
         .filter(
             root -> cells.hasConflict(root) && cells.hasConflictValues(getSubtree(fields, root)))
         .toList();

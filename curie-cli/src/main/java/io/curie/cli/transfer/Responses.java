@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the Java client's failures like those of the HTTP client, with the same exit codes. */
@@ -46,17 +47,23 @@ public final class Responses {
     }
   }
 
-  /** Returns the fields of {@code table} that are hidden from the token of {@code client}. */
-  static List<FieldPath> fetchHiddenFields(CurieClient client, String table) throws ApiException {
+  /**
+   * The fields of a table that any group of a token hides.
+   *
+   * @param variesByGroup whether another group may show some of them
+   */
+  record HiddenFields(List<FieldPath> fields, boolean variesByGroup) {}
+
+  static HiddenFields fetchHiddenFields(CurieClient client, String table) throws ApiException {
     var request = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of("table", table)));
-    Value names =
-        cast(client.execute(request), Response.Admin.class)
-            .result()
-            .asMap()
-            .get("token_hidden_fields");
-    return names == null
-        ? List.of()
-        : names.asList().stream().map(name -> FieldPath.parse(name.asString())).toList();
+    Map<String, Value> status =
+        cast(client.execute(request), Response.Admin.class).result().asMap();
+    Value names = status.get("token_hidden_fields");
+    return new HiddenFields(
+        names == null
+            ? List.of()
+            : names.asList().stream().map(name -> FieldPath.parse(name.asString())).toList(),
+        Value.of(true).equals(status.get("token_hidden_fields_vary")));
   }
 
   /** Returns the member {@code name} of an object in a site's status. */
@@ -72,18 +79,26 @@ public final class Responses {
   /** Reads records of any size; an absent one is null. */
   public static List<@Nullable RecordData> fetchRecords(
       CurieClient client, String table, List<String> keys) throws ApiException {
-    Response response = client.execute(new Request.MultiGet(table, keys, null));
+    return fetchRecords(client::execute, new Request.MultiGet(table, keys, null));
+  }
+
+  static List<@Nullable RecordData> fetchRecords(
+      Function<Request, Response> executor, Request.MultiGet read) throws ApiException {
+    Response response = executor.apply(read);
     if (!isTooLarge(response)) {
       return cast(response, Response.Records.class).records();
     }
+    List<String> keys = read.keys();
     if (keys.size() == 1) {
-      return List.of(
-          cast(client.execute(new Request.Get(table, keys.getFirst(), null)), Response.Found.class)
-              .record());
+      var get = new Request.Get(read.table(), keys.getFirst(), read.fields(), read.omitsContext());
+      return List.of(cast(executor.apply(get), Response.Found.class).record());
     }
     List<@Nullable RecordData> records = new ArrayList<>();
     for (List<String> half : Lists.partition(keys, Math.ceilDiv(keys.size(), 2))) {
-      records.addAll(fetchRecords(client, table, half));
+      records.addAll(
+          fetchRecords(
+              executor,
+              new Request.MultiGet(read.table(), half, read.fields(), read.omitsContext())));
     }
     return records;
   }

@@ -31,6 +31,7 @@ import io.curie.shard.rpc.ClientCallback;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -657,6 +658,13 @@ public final class Gateway {
                   .map(Object::toString)
                   .distinct()
                   .toList());
+          members.put(
+              "token_hidden_fields_vary",
+              reader.getRestriction().listMembers().stream()
+                      .map(member -> Set.copyOf(member.hiddenFields()))
+                      .distinct()
+                      .count()
+                  > 1);
           var delete = new Request.DeleteRecord(table, "key", null, Requirement.NONE, false, null);
           Credential writer = findCredential(session, delete);
           members.put("token_can_delete", writer != null && isEligible(writer, delete, table));
