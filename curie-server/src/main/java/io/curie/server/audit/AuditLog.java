@@ -49,7 +49,7 @@ public final class AuditLog implements AutoCloseable {
   /** The archive merges the files below one of this many parts of the budget. */
   private static final int ARCHIVE_FILE_DIVISOR = 16_384;
 
-  private static final int MAX_JOURNAL_BYTES = 128 << 10;
+  private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MIN_FRAMES_PER_FILE = 64;
   private static final long MAX_QUEUED_ITEM_COUNT = 500_000;
 
