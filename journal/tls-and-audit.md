@@ -35,8 +35,4 @@ takes full load at once. Platforms without the native library use the JDK's prov
 It adds 2.1 to 4.5 µs per operation, of which the log's thread used 2.2, and writes 20 bytes per request. A page's event refers to the
 response's key list, so the shard copies nothing.
 
-The two failure modes get different answers. A log that is only slow makes requests fail with `overloaded`, which passes. A log that
-cannot be written, for example on a full disk, does not stop clinics from reading; the loss is counted and raises an alert.
-
-An independent check found no proof for the three ways in which events are lost. Writing a batch to the file before its responses, without a sync, would survive a crash. Refusing reads while the log cannot be written would lose none.
-A quota for each token would keep one token from evicting the events of others. None of these was attempted.
+That design lost events in a crash, while the log could not be written, and to the requests of other tokens. Since 0.3.1 [a response waits for its event](bugs/audit-log-loses-events.md), which costs more than these figures.
