@@ -23,7 +23,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 ## Limits with a fix left to try
 
-An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for the [audit log](tls-and-audit.md#audit-log) and an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
+An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
 
 - `as_of` can claim later writes if half of the sites' clocks are fast, and a feed that changes its site keeps a lost write until the retirement. [Each fix](limits-of-replication.md#times-and-feeds) costs freshness or availability.
 - A restricted token's feed could have one placeholder for each poll.
