@@ -1,6 +1,5 @@
 package io.curie.server.audit;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,7 +129,7 @@ public final class AuditBuffer {
   public RunningWrite startWrite(Supplier<List<AuditEvent>> startEvents) {
     var write = new RunningWrite(log.createWriteId(), startEvents);
     recentWrites.add(write);
-    AuditEvent event = Iterables.getOnlyElement(startEvents.get());
+    AuditEvent event = startEvents.get().getFirst();
     writeMarks.add(new AuditLog.WriteMark(write.id, event));
     itemCount += 1 + countKeyItems(event);
     return write;
