@@ -6,8 +6,8 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.TypedValue;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -41,7 +41,7 @@ record ExportedRecord(RecordData data, List<FieldPath> readOnlyFields, RecordCon
       return content;
     }
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(content.fields());
-    SortedSet<FieldPath> sharedPaths = new TreeSet<>(content.sharedPaths());
+    NavigableSet<FieldPath> sharedPaths = new TreeSet<>(content.sharedPaths());
     for (FieldPath field : readOnlyFields) {
       fields.putAll(FieldPaths.getSubtree(widerContent.fields(), field));
       widerContent.sharedPaths().stream()
