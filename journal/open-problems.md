@@ -26,7 +26,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 An independent check accepted no proof for several [known issues](../docs/known-issues.md), and proposed fixes for an [imported edit](bugs/imported-edit-counts-after-assignment.md). These are also left to try:
 
 - `as_of` can claim later writes if half of the sites' clocks are fast, and a feed that changes its site keeps a lost write until the retirement. [Each fix](limits-of-replication.md#times-and-feeds) costs freshness or availability.
-- A restricted token's feed could have one placeholder for each poll.
+- A restricted token's feed could [store the changed fields](bugs/restricted-feed-counts-other-changes.md) with each key.
 - A discarded value could be dropped once all sites have the resolution, and no salvage can bring the opposite one.
 - Branch histories grow by 15 bytes for each leadership that writes, because a context or backup of any age may be compared with them. No bound is designed, so no test expects one.
 
@@ -70,7 +70,6 @@ None of these has been reproduced with a control, and none has a test.
 
 Each counts as a bug until its cause is known.
 
-- Seed 519 with `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE'` failed twice on an unmerged build, and passes at 60d11fde, where it takes another course. After a divergence and its rejoin, a history listed a write that changed `status` from `closed` to `new`, apparently for a token that is limited to `open`. `HistoryAccess` may take a value of the other branch for one that the write had observed. It has no test.
 - The [failed requests of a heal](time-table.md#failed-requests) around its admission are not profiled, and may have another cause than those of the simulator at 95% load.
 - `LargeRequestsTest` twice got 503 instead of 429 on a saturated machine. Pauses of the node reproduced that in one of four runs, and in none of six after [a fix](bugs/slow-read-gets-no-quorum.md). The original failures may have had another cause.
 - One failover took 6.7 s on cold, overloaded cores.
