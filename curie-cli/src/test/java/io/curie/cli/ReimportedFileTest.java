@@ -372,6 +372,24 @@ final class ReimportedFileTest extends TransferFixture {
   }
 
   @Test
+  void resolutionBelowANewConflictIsRejected() throws IOException {
+    Table table = createTable("nested");
+    table.update("k", Update.builder().set("status", "open").build());
+    var stale = table.get("k").orElseThrow();
+    stale.edit().set("lab", Map.of("result", "positive", "method", "pcr")).save();
+    stale.edit().set("lab.result", "negative").save();
+    Path file = directory.resolve("nested.jsonl");
+    execute("export nested " + file).assertSuccess();
+    replaceInFile(file, "\"conflicts\":\\{.*?]},", "");
+    stale.edit().set("lab", Map.of()).save();
+    Map<String, RecordContent> expected = readTable("nested");
+
+    execute("import nested " + file).assertFailure(2, "changed both in the file and in the table");
+
+    assertThat(readTable("nested")).isEqualTo(expected);
+  }
+
+  @Test
   void columnThatAFormatHasRoundedChangesNoRecord() throws IOException {
     Table table = createTable("rounded");
     for (double temperature : List.of(36.62, 37.81, 38.54, 39.23)) {

@@ -158,11 +158,21 @@ final class ExportedRow {
             checkAncestorsAreMaps(prefix);
             plan.refillField(prefix);
           }
+        } else if (hadConflict
+            && !entries.getRules().isBeforeVersion5()
+            && isInsideConflict(prefix)) {
+          // The values that the row discards may have moved to a hidden object.
+          throw new ImportRefusal(Outcome.CHANGED_CONFLICT, prefix);
         }
         finishedPaths.add(prefix);
         return;
       }
     }
+  }
+
+  private boolean isInsideConflict(FieldPath path) {
+    return findOverlap(plan.storedFields, path).headMap(path).values().stream()
+        .anyMatch(values -> values.size() > 1);
   }
 
   /**
