@@ -4,6 +4,6 @@
 - **Symptom:** Below `age` instead of `age:number(.)`, each 70 became `"70"`, and hid a later correction.
 - **Cause:** A column without a type holds strings, and a string differs from the exported number.
 - **Fix:** A string is rejected if it is the text of the exported value, or has the form of its type. `--type` decides.
-- **Unchanged:** A title without a type is also normalized, so `caseNotes` names a new field.
+  Such a title is also normalized, so `caseNotes` named a second field. A new field is rejected if it is another spelling of one that has lost its column, while the table has the exported value.
 - **Cost:** Changing a title's type to `string` no longer converts its column.
-- **Test:** `DamagedExportTest.titlesWithoutTypesTurnNoValueIntoAString`.
+- **Tests:** `DamagedExportTest.titlesWithoutTypesTurnNoValueIntoAString`, `titleWithoutItsTypeNamesNoSecondField`.

@@ -109,6 +109,20 @@ final class DamagedExportTest extends TransferFixture {
   }
 
   @Test
+  void titleWithoutItsTypeNamesNoSecondField() throws IOException {
+    createTable("normalized").update("k", Update.builder().set("caseStatus", "open").build());
+    Map<String, RecordContent> expected = readTable("normalized");
+    Path file = directory.resolve("normalized.csv");
+    execute("export normalized " + file).assertSuccess();
+    replaceInFile(file, ":string", "");
+
+    execute("import normalized " + file).assertFailure(2, "another spelling of caseStatus");
+    execute("import normalized " + file + " -t caseStatus=string").assertSuccess();
+
+    assertThat(readTable("normalized")).isEqualTo(expected);
+  }
+
+  @Test
   void renamedColumnIsChecked() throws IOException {
     createTable("renamed").update("k", Update.builder().set("zip", "02134").build());
     Path file = directory.resolve("renamed.csv");

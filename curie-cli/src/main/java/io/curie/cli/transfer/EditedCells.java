@@ -8,8 +8,10 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -57,6 +59,7 @@ final class EditedCells {
         throw createConversionError(row, path);
       }
     }
+    checkSpellings(row, cells, storedFields, export);
     row.content()
         .fields()
         .forEach(
@@ -106,6 +109,34 @@ final class EditedCells {
               + (base.isPartial()
                   ? ""
                   : ". If the cells are right, empty the row's " + ExportBase.NAME));
+    }
+  }
+
+  /** Refuses a new field whose title is that of an exported one, which has no column left. */
+  private static void checkSpellings(
+      KeyedContent row,
+      Map<FieldPath, String> cells,
+      Map<FieldPath, List<TypedValue>> storedFields,
+      CellDigests.Matcher export) {
+    Map<String, FieldPath> lostPaths = new HashMap<>();
+    storedFields.forEach(
+        (path, values) -> {
+          if (!cells.containsKey(path)
+              && row.absences().apply(path) != KeyedContent.Absence.SKIPPED
+              && !row.content().fields().containsKey(path)
+              && !row.originalPaths().containsValue(path)
+              && export.hasValues(path, values)) {
+            lostPaths.put(ColumnNames.getMatchKey(path.toString()), path);
+          }
+        });
+    for (FieldPath path :
+        lostPaths.isEmpty() ? Set.<FieldPath>of() : row.content().fields().keySet()) {
+      FieldPath lostPath = lostPaths.get(ColumnNames.getMatchKey(path.toString()));
+      if (lostPath != null && !storedFields.containsKey(path)) {
+        throw CurieException.invalidRequest(
+            "the new field %s is another spelling of %s; copy its title from the export, with its type"
+                .formatted(path, lostPath));
+      }
     }
   }
 
