@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EditedCellsTest {
   private static final FieldPath PATH = FieldPath.of("field");
@@ -220,6 +221,43 @@ final class EditedCellsTest {
   @ValueSource(strings = {"a\u00A0b", "a\u3000b", "a\u202Fb", "a\u200Eb"})
   void probeOfWhiteSpaceIsNoPadding(String exported) {
     assertThat(interpretCellWithNote(exported, "ab", "a", "a")).isEqualTo(Value.of("ab"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the encoding holds the probe, but not the text",
+      withExceptions = AssertionError.class)
+  void lossInAnEncodingWithoutAProbeIsRejected() {
+    UnaryOperator<String> saveText =
+        CharMatcher.forPredicate(Charset.forName("x-SJIS_0213").newEncoder()::canEncode)
+            ::retainFrom;
+    assertThatThrownBy(
+            () -> interpretCellWithNote("Ģirts", saveText.apply("Ģirts"), "a", "a", saveText))
+        .hasMessageContaining("--skip field");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row's probe is intact, so the loss counts as an edit",
+      withExceptions = AssertionError.class)
+  void damagedCellThatIsPastedIntoAnIntactExportIsRejected() {
+    assertThatThrownBy(() -> interpretCellWithNote("Łódź", "ód", "a", "a"))
+        .hasMessageContaining("--skip field");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base of release 0.3.0 has no probe of the names",
+      withExceptions = AssertionError.class)
+  void damagedTitleOfAnExportByRelease030IsRejected() {
+    // That release has exported the field płeć with the value f.
+    String base = "cAAAAAAAAAAAAAAAAAAAAAAEAAAI51yKSYWulD0QCpEV6FDkx";
+    KeyedContent row = parseFile("key,pe:string,_base,_extra\nk,f," + base + ",\n").record();
+    CellDigests.Matcher export =
+        row.base().digests().findMatcher(new Origin("cluster", "cases"), "k");
+
+    assertThatThrownBy(() -> EditedCells.interpretRow(row, export, RecordContent.EMPTY))
+        .hasMessageContaining("may have converted");
   }
 
   @Test
