@@ -4,6 +4,6 @@
 - **Symptom:** In a split, one site got a lab result, and the other a later `null` and then a note. After the heal, both displayed and indexed the retracted result without a conflict. Sets and counters did the same.
 - **Cause:** The note discarded the `null`, and only visible registers retract.
 - **Fix:** `ResolutionMerge` leaves a blank visible if only edits have discarded it, and its field has an earlier value. The record is then the same as if the other site had got the note. A user's `discard` still suppresses it. The rule depends only on the stored entries, so all orders agree.
-- **Still open:** An entry does not tell whether it followed the edit. One without an event time may have, if it is up to 30 minutes older than the `null`, because event times may be that far ahead. It therefore does not make the `null` visible.
-- **Cost:** A write with a context and an older event time than such a `null`, in another site than the edit, is now listed in the conflict instead of displayed. A delta that is older than a discarded blank rewrites its whole record.
+- **Regression:** A tester of that fix found edits that followed the discard, had an earlier time, and were hidden: a backdated one with a context, and untimed ones after a `null` that was ahead of the clock. The read had guessed the order from actors and times. Now such a write adds a final discard (`TimedBlanks.finalizeDiscards`), and the guess is gone.
+- **Cost:** After a final discard, which a revert's restored one is too, the `null` hides no concurrent value, as after a user's `discard`. A delta that is older than a discarded blank rewrites its whole record.
 - **Test:** `DiscardedBlankTest`.

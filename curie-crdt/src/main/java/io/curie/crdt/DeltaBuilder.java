@@ -129,6 +129,7 @@ final class DeltaBuilder {
     } else if (!rules.isBeforeVersion5()) {
       replaceRemovalEntries();
     }
+    TimedBlanks.finalizeDiscards(record, stamp, added, removed);
     added.addAll(floors.values());
     added.sort(null);
     for (Entry entry : protectedEntries) {

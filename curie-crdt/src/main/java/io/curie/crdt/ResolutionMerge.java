@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class ResolutionMerge {
 
   private final Map<ByteBuffer, List<Run>> totalsByPath = new HashMap<>();
   private final Map<ByteBuffer, List<Choice>> choicesByPath = new HashMap<>();
-  private final Map<Entry, List<Entry>> editsByBlank = new TreeMap<>();
+  private final List<Entry> editedBlanks = new ArrayList<>();
   private final List<Entry> visible = new ArrayList<>();
   private final NavigableSet<Entry> suppressed = new TreeSet<>();
 
@@ -64,13 +63,8 @@ final class ResolutionMerge {
       }
     }
     runs.forEach(run -> addEntry(run.entry, run.floor));
-    List<Entry> retractions = new ArrayList<>();
-    editsByBlank.forEach(
-        (blank, edits) -> {
-          if (TimedBlanks.retractsConcurrentValue(blank, edits, visible)) {
-            retractions.add(blank);
-          }
-        });
+    List<Entry> retractions =
+        Entries.filter(editedBlanks, blank -> TimedBlanks.retractsConcurrentValue(blank, visible));
     if (!retractions.isEmpty()) {
       retractions.forEach(suppressed::remove);
       visible.addAll(retractions);
@@ -114,7 +108,7 @@ final class ResolutionMerge {
     suppressed.addAll(run);
     if (TimedBlanks.isTimedBlank(entry)
         && discards.stream().allMatch(choice -> TimedBlanks.isEdit(choice.resolution))) {
-      editsByBlank.put(entry, discards.stream().map(Choice::entry).toList());
+      editedBlanks.add(entry);
     }
     if (entry.isTotal()) {
       Entry derivedFloor = deriveFloor(entry, discards);

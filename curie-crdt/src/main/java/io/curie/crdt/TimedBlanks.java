@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.crdt.Resolution.Source;
 import io.curie.protocol.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,9 @@ final class TimedBlanks {
       List.of(Value.NULL, Value.of(""), new Value.ArrayValue(List.of()));
 
   private static final List<byte[]> ENCODED_VALUES = VALUES.stream().map(Value::toBytes).toList();
+
+  /** Stands for the kept values in the resolution of a final discard, and names none of them. */
+  private static final Set<String> FINAL_KEPT_IDS = Set.of("");
 
   private TimedBlanks() {}
 
@@ -67,57 +71,101 @@ final class TimedBlanks {
         Entries.filter(
             reader.list(registerKey), entry -> isTimedBlank(entry) && delta.isObserved(entry));
     if (!blanks.isEmpty()) {
-      delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), encodeResolution(blanks));
+      delta.add(
+          EntryKey.appendKind(path, EntryKey.RESOLUTION),
+          encodeResolution(blanks, /* isFinal= */ false));
     }
   }
 
-  /** Returns the value of a resolution entry that discards the {@code blanks} of one field. */
-  static byte[] encodeResolution(List<Entry> blanks) {
+  /**
+   * Returns the value of a resolution entry that discards the {@code blanks} of one field. Unless
+   * it {@code isFinal}, they still retract concurrent values.
+   */
+  static byte[] encodeResolution(List<Entry> blanks, boolean isFinal) {
     VersionVector observed = VersionVector.EMPTY;
     Set<Source> discarded = new LinkedHashSet<>();
     for (Entry blank : blanks) {
       observed = observed.including(blank.getDot());
       discarded.add(Source.ofPath(blank));
     }
-    return new Resolution(observed, discarded, List.of(), Set.of()).toBytes();
+    return new Resolution(observed, discarded, List.of(), isFinal ? FINAL_KEPT_IDS : Set.of())
+        .toBytes();
   }
 
-  /** Returns whether a {@code resolution} that discards a blank is that of {@link #clearField}. */
+  /**
+   * Returns whether a {@code resolution} that discards a blank is that of {@link #clearField}, and
+   * not final.
+   */
   static boolean isEdit(Resolution resolution) {
     return resolution.keptIds().isEmpty();
   }
 
   /**
    * Returns whether the sorted {@code visible} entries have an earlier member, element or increment
-   * in the field of {@code blank}. The {@code edits} are the resolutions that have discarded the
-   * blank, and whose writes have removed all such values that they had received.
+   * in the field of {@code blank}. One that followed its discard has made that discard final.
    */
-  static boolean retractsConcurrentValue(Entry blank, List<Entry> edits, List<Entry> visible) {
-    long timeMillis = blank.stamp().getTimeMillis();
+  static boolean retractsConcurrentValue(Entry blank, List<Entry> visible) {
     List<Entry> values =
         Entries.filter(
             Entries.selectPrefix(visible, blank.copyPrefix(blank.pathLength())),
-            entry ->
-                entry.getKindAt(blank.pathLength()) != EntryKey.REGISTER
-                    && (entry.isFloor()
-                        || (entry.isTotal() && Counters.isSubtraction(entry))
-                        || !mayFollowEdit(entry, edits, timeMillis)));
-    return Retractions.containsEarlier(Entries.removeOrphanFloors(values), timeMillis);
+            entry -> entry.getKindAt(blank.pathLength()) != EntryKey.REGISTER);
+    return Retractions.containsEarlier(
+        Entries.removeOrphanFloors(values), blank.stamp().getTimeMillis());
   }
 
   /**
-   * A later message without a context has no earlier event time than the blank, which has {@code
-   * timeMillis}. A later wall time can be earlier, because an event time may be ahead of the clock.
+   * A blank must not retract a write that follows its discard, yet has an earlier time. So such a
+   * write adds a final discard to its mutable list of {@code added} entries.
    */
-  private static boolean mayFollowEdit(Entry entry, List<Entry> edits, long timeMillis) {
-    Dot dot = entry.isTotal() ? Counters.getRun(entry) : entry.getDot();
-    return edits.stream()
-            .map(Entry::getDot)
-            .anyMatch(edit -> edit.actor() == dot.actor() && edit.sequence() <= dot.sequence())
-        || (!entry.stamp().hasEventTime()
-            && !entry.stamp().ordersTypes()
-            && !IncrementTimes.hasTimes(entry)
-            && entry.stamp().getTimeMillis() >= timeMillis - Mutation.Timed.MAX_LEAD.toMillis());
+  static void finalizeDiscards(
+      CrdtRecord record, Stamp stamp, List<Entry> added, List<Entry> removed) {
+    List<Entry> resolutions = Entries.filter(added, Entry::isResolution);
+    if (resolutions.isEmpty() && record.getSuppressedEntries().isEmpty()) {
+      return;
+    }
+    List<Entry> blanks = listDiscarded(record);
+    for (Entry entry : resolutions) {
+      byte[] key = EntryKey.appendKind(entry.copyPrefix(entry.pathLength()), EntryKey.REGISTER);
+      blanks.addAll(
+          Resolution.of(entry)
+              .selectDiscarded(
+                  Entries.filter(record.openReader().list(key), TimedBlanks::isTimedBlank)));
+    }
+    blanks.removeIf(blank -> blank.stamp().getTimeMillis() <= stamp.getTimeMillis());
+    blanks = Slot.subtract(blanks, removed).stream().sorted().toList();
+    for (Entry blank : Entries.listDistinctKeys(blanks)) {
+      byte[] path = blank.copyPrefix(blank.pathLength());
+      byte[] key = EntryKey.appendKind(path, EntryKey.RESOLUTION);
+      List<Entry> own = Entries.filter(resolutions, entry -> entry.compareKey(key) == 0);
+      List<Entry> stored = Slot.subtract(record.getSuppressedEntries().list(key), removed);
+      List<Entry> later = Entries.selectPrefix(blanks, Slot.getKey(blank));
+      if (added.stream().anyMatch(entry -> isValueOfOtherType(entry, path))
+          && own.stream().map(Resolution::of).allMatch(TimedBlanks::isEdit)
+          && stored.stream()
+              .map(Resolution::of)
+              .noneMatch(each -> !isEdit(each) && later.stream().allMatch(each::discards))) {
+        List<Entry> discarded = new ArrayList<>(later);
+        own.forEach(
+            entry ->
+                discarded.addAll(
+                    Resolution.of(entry)
+                        .selectDiscarded(record.openReader().list(Slot.getKey(blank)))));
+        added.removeAll(own);
+        added.add(Entry.of(key, encodeResolution(discarded, /* isFinal= */ true), stamp));
+      }
+    }
+  }
+
+  /** Returns whether the {@code resolution} entry only concerns blanks, and so chooses no value. */
+  static boolean isFinalDiscard(Entry resolution) {
+    return Resolution.of(resolution).keptIds().equals(FINAL_KEPT_IDS);
+  }
+
+  private static boolean isValueOfOtherType(Entry entry, byte[] path) {
+    return entry.startsWith(path)
+        && !entry.isFloor()
+        && !entry.isResolution()
+        && entry.getKindAt(path.length) != EntryKey.REGISTER;
   }
 
   static List<Entry> listDiscarded(CrdtRecord record) {

@@ -108,7 +108,8 @@ record WriteEffect(
     List<byte[]> discardedPaths = new ArrayList<>();
     for (Delta delta : deltas) {
       if (delta.hasKind(EntryKey.RESOLUTION)) {
-        Entries.filter(delta.listEntries(), Entry::isResolution)
+        delta.listEntries().stream()
+            .filter(entry -> entry.isResolution() && !TimedBlanks.isFinalDiscard(entry))
             .forEach(entry -> discardedPaths.add(entry.copyPrefix(entry.pathLength())));
       }
     }

@@ -10,6 +10,7 @@ import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -21,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timed null retracts concurrent earlier values, also after an edit in its own site. */
 final class DiscardedBlankTest {
@@ -136,12 +136,75 @@ final class DiscardedBlankTest {
 
     assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 2)));
     assertThat(west.read().conflicts()).isEmpty();
+
+    west.write(
+        Mutation.of(type.createEdit(3).eventTime(time.plusSeconds(1)).build(), Protection.TYPES),
+        null);
+    var other = new Replica(2);
+    send(other, 1, type.createEdit(4));
+    west.join(other);
+    assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 2, 3, 4)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nullHidesNoOlderEditThatFollowsItsDiscard(Type type) {
+    send(east, 2, builder().set("lab", null));
+    send(east, 3, type.createEdit(3));
+    west.join(east);
+
+    for (int index = 4; index < 7; index++) {
+      west.save(type.createEdit(index).eventTime(getTime(1)), west.getContext());
+    }
+    east.join(west);
+
+    assertThat(east.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(3, 4, 5, 6)));
+    assertThat(east.read().conflicts()).isEmpty();
+    assertThat(east.record.getSuppressedEntries().entries())
+        .as("the null and two discards")
+        .hasSize(3);
+    assertThat(send(east, 1, type.createEdit(7))).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void olderEditBesideADiscardedNullChangesNoRevert(Type type) {
+    var site = new HistoryReplica(0);
+    send(site.replica, 2, builder().set("lab", null));
+    send(site.replica, 3, type.createEdit(3));
+    site.update("first", type.createEdit(4));
+    site.write(
+        null,
+        Mutation.of(type.createEdit(1).eventTime(getTime(1)).build(), Protection.TYPES),
+        site.replica.getContext());
+    site.update("second", builder().unset("lab"));
+
+    site.revert("second");
+    assertThat(site.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 3, 4)));
+    assertThat(site.read().conflicts()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an entry without an event time does not tell whether it followed the edit",
-      withExceptions = AssertionError.class)
+  void olderIncrementChoosesNoAssignmentOfAJob() {
+    var site = new HistoryReplica(0);
+    send(site.replica, 2, builder().set("lab", null));
+    send(site.replica, 3, builder().increment("lab.result", 1));
+    site.write(
+        "job",
+        Mutation.of(builder().set("lab.result", 500).build(), Protection.TYPES),
+        site.replica.getContext());
+    site.write(
+        null,
+        Mutation.of(
+            builder().increment("lab.result", 2).eventTime(getTime(1)).build(), Protection.TYPES),
+        site.replica.getContext());
+
+    site.revert("job");
+
+    assertThat(site.read().fields().get(EventTimeTest.RESULT)).isEqualTo(Value.of(3));
+  }
+
+  @Test
   void nullHidesARecentConcurrentEditWithoutAnEventTime() {
     east.write(Mutation.of(Type.SET.createEdit(1).build(), Protection.TYPES), null);
     west.clockMillis = east.clockMillis + 60_000;
