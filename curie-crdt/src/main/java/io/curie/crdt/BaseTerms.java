@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,11 @@ record BaseTerms(
         spans, singleWrites, cancelledSequences, newJobId, newFallback, restoredAmounts);
   }
 
+  BaseTerms withSpans(List<Span> newSpans) {
+    return new BaseTerms(
+        newSpans, singleWrites, cancelledSequences, jobId, fallback, restoredAmounts);
+  }
+
   BaseTerms withRestoredAmounts(List<RestoredAmount> amounts) {
     return new BaseTerms(spans, singleWrites, cancelledSequences, jobId, fallback, amounts);
   }
@@ -183,17 +189,27 @@ record BaseTerms(
     return singleWrites.stream().anyMatch(write -> isSameDot(write.dot, dot));
   }
 
-  /** A run that spans {@code fork} is listed under both of its names. */
-  BaseTerms rename(Fork fork) {
+  /**
+   * Divides each span at {@code fork}, or lists it whole under both names if that point is unknown.
+   *
+   * @param getForkPoint returns the last point of a run before the fork, or {@link RunPoint#START}
+   */
+  BaseTerms rename(Fork fork, Function<Dot, RunPoint> getForkPoint) {
     List<Span> renamed = new ArrayList<>();
     for (Span span : spans) {
-      if (fork.rename(span.run).equals(span.run)) {
-        renamed.add(span);
-      }
       Dot run = fork.renameRun(span.run, span.upper.sequence());
-      if (!run.equals(span.run)) {
-        renamed.add(new Span(run, span.lower, span.upper));
+      if (run.equals(span.run)) {
+        renamed.add(span);
+        continue;
       }
+      RunPoint start = getForkPoint.apply(span.run);
+      RunPoint end = start.equals(RunPoint.START) ? span.upper : start;
+      if (fork.rename(span.run).equals(span.run) && span.lower.sequence() < end.sequence()) {
+        renamed.add(new Span(span.run, span.lower, end));
+      }
+      RunPoint lower = start.max(span.lower);
+      renamed.add(
+          new Span(run, lower.subtract(start.amount()), span.upper.subtract(start.amount())));
     }
     return new BaseTerms(
         renamed, singleWrites, cancelledSequences, jobId, fallback, restoredAmounts);

@@ -180,7 +180,13 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
   /** Ends a part at each floor that {@code counter} has inside it. */
   private Entry splitParts(Entry entry, List<Entry> counter) {
     Subtraction subtraction = Subtraction.of(entry);
-    NavigableSet<Long> sequences = listFloorSequences(subtraction, counter);
+    return splitParts(subtraction, listFloorSequences(subtraction, counter))
+        .toEntry(entry.copyPrefix(entry.pathLength()), entry.stamp())
+        .withOrdinal(entry.ordinal());
+  }
+
+  /** Ends a part of {@code subtraction} at each of the {@code sequences} inside it. */
+  Subtraction splitParts(Subtraction subtraction, NavigableSet<Long> sequences) {
     List<Part> increments =
         runs.stream()
             .filter(run -> run.id == subtraction.id())
@@ -195,17 +201,16 @@ record Cancellation(List<Run> runs, List<Dot> singleWrites) {
           Part tail = sumParts(increments, sequence, part.sequence());
           if (!tail.amount().equals(rest.amount())) {
             long distance = Math.max(0, rest.distance() - tail.distance());
-            parts.add(new Part(sequence, distance, rest.amount().subtract(tail.amount())));
-            rest = tail;
+            BigInteger amount = rest.amount().subtract(tail.amount());
+            parts.add(new Part(sequence, distance, amount, part.actor()));
+            rest = tail.withActor(part.actor());
           }
         }
       }
       parts.add(rest);
       start = part.sequence();
     }
-    return new Subtraction(subtraction.id(), subtraction.run(), subtraction.firstSequence(), parts)
-        .toEntry(entry.copyPrefix(entry.pathLength()), entry.stamp())
-        .withOrdinal(entry.ordinal());
+    return new Subtraction(subtraction.id(), subtraction.run(), subtraction.firstSequence(), parts);
   }
 
   /** Returns the sequences of the run's own floor, and of those inside assignments. */

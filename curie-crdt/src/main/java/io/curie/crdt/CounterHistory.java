@@ -91,6 +91,7 @@ final class CounterHistory {
   private final List<Entry> current;
   private final Map<Dot, Range> currentRuns;
   private final List<Change> changes;
+  final SplitRuns splitRuns;
 
   /** By run and sequence. A rejoin gives a run a second name, under which they are listed too. */
   private final Map<Dot, NavigableMap<Long, Increment>> increments = new HashMap<>();
@@ -128,6 +129,7 @@ final class CounterHistory {
     this.job = job;
     this.changes = changes;
     this.current = current;
+    splitRuns = new SplitRuns(history, changes, current);
     currentRuns = listRuns(current);
     changes.forEach(this::addChange);
     unblockedResets.forEach(reset -> addExpiredIncrements(reset.before()));
@@ -251,11 +253,12 @@ final class CounterHistory {
   }
 
   /** Returns the remaining increments of each run among a counter's sorted {@code entries}. */
-  private static Map<Dot, Range> listRuns(List<Entry> entries) {
+  private Map<Dot, Range> listRuns(List<Entry> entries) {
     Map<Dot, Range> runs = new LinkedHashMap<>();
     for (Entry entry : Entries.filter(entries, Counters::isContinuable)) {
       if (entry.isTotal()) {
-        runs.put(Counters.getRun(entry), new Range(entry, RunPoint.START, RunPoint.of(entry)));
+        Dot run = Counters.getRun(entry);
+        runs.put(run, new Range(entry, splitRuns.getStart(run), RunPoint.of(entry)));
       } else {
         runs.computeIfPresent(
             Counters.getRun(entry),
@@ -344,7 +347,6 @@ final class CounterHistory {
       }
       List<Range> runs =
           listRuns(entries).values().stream()
-              .filter(run -> subtraction.appliesTo(run.getRun()))
               .sorted(Comparator.comparingLong(run -> run.upper.sequence()))
               .toList();
       List<Part> parts = subtraction.parts();
@@ -352,6 +354,7 @@ final class CounterHistory {
         Part part = parts.get(index);
         long previousSequence = index == 0 ? 0 : parts.get(index - 1).sequence();
         runs.stream()
+            .filter(run -> subtraction.isPartOfRun(part, run.getRun()))
             .filter(run -> part.sequence() <= run.upper.sequence())
             .findFirst()
             .filter(run -> run.lower.sequence() < part.sequence())
@@ -433,7 +436,9 @@ final class CounterHistory {
     long sequence = range.lower.sequence();
     for (Increment increment : own) {
       // The run that a fork has split off starts after an increment of another run.
-      boolean startsRun = sequence == 0 && !increment.run.equals(range.getRun());
+      boolean startsRun =
+          sequence == splitRuns.getStart(range.getRun()).sequence()
+              && !increment.run.equals(range.getRun());
       if (increment.previousSequence > sequence && !startsRun) {
         return false;
       }
@@ -452,7 +457,7 @@ final class CounterHistory {
     }
   }
 
-  private static List<Range> listRemovedRanges(Slot slot) {
+  private List<Range> listRemovedRanges(Slot slot) {
     Map<Dot, Range> remaining = listRuns(slot.after());
     return listRuns(slot.before()).values().stream()
         .map(
@@ -524,7 +529,7 @@ final class CounterHistory {
         if (former != null
             && Counters.isSameRun(former, floor)
             && !Counters.isSameRun(former, run.total)
-            && Counters.getLastSequence(floor) > getCommonSequence(Counters.getRun(floor))) {
+            && Counters.getLastSequence(floor) > splitRuns.getStart(run.getRun()).sequence()) {
           BigInteger amountAtFork = Counters.getAmount(former).subtract(run.upper.amount());
           floors.add(Counters.moveToRun(floor, run.getRun(), amountAtFork, floor.stamp()));
         }
@@ -532,16 +537,6 @@ final class CounterHistory {
     }
     floors.sort(Entry::compareKey);
     return Counters.replaceIncludedFloors(base, Entries.listDistinctKeys(floors), base.stamp());
-  }
-
-  /** Returns the last sequence of {@code run}'s actor that is known to have kept its name. */
-  private long getCommonSequence(Dot run) {
-    Range present = currentRuns.get(run);
-    return changes.stream()
-        .map(Change::step)
-        .filter(step -> step.presentActor == run.actor())
-        .mapToLong(step -> step.write.getWrittenDot().sequence())
-        .reduce(present == null ? 0 : present.upper.sequence(), Math::max);
   }
 
   /**

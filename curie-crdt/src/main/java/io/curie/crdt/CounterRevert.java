@@ -173,6 +173,18 @@ final class CounterRevert {
     for (Range run : counter.listCurrentRuns()) {
       List<Increment> own = counter.listIncrements(run);
       if (own.isEmpty()) {
+        // A rejoin can split off the increments that other jobs' reverts have cancelled.
+        if (counter
+                .streamIncrements()
+                .anyMatch(
+                    each ->
+                        BaseTerms.isSameDot(each.run(), run.getRun())
+                            && !each.presentRun().equals(run.getRun()))
+            && !run.isEmpty()
+            && counter.isCancelled(run, listForeignSubtractions(current))) {
+          removals.add(run.total());
+          additions.add(Counters.createFloor(run.total()));
+        }
         continue;
       }
       List<Long> includedSequences =
@@ -191,7 +203,7 @@ final class CounterRevert {
       } else {
         partsByRun
             .computeIfAbsent(own.getFirst().run(), _ -> new ArrayList<>())
-            .addAll(createParts(own, includedSequences));
+            .addAll(createParts(own, includedSequences, run.getRun().actor()));
         if (history.isJobEntry(run.total())) {
           formerStamps.put(own.getFirst().run(), counter.findForeignTotal(run.total()).stamp());
         }
@@ -229,7 +241,8 @@ final class CounterRevert {
   }
 
   /** No part spans one of {@code includedSequences}, up to which an assignment includes the run. */
-  private static List<Part> createParts(List<Increment> own, List<Long> includedSequences) {
+  private static List<Part> createParts(
+      List<Increment> own, List<Long> includedSequences, int actor) {
     List<Part> parts = new ArrayList<>();
     int groupSize = Math.ceilDiv(own.size(), MAX_PART_COUNT);
     BigInteger amount = BigInteger.ZERO;
@@ -242,7 +255,7 @@ final class CounterRevert {
       if (next == Long.MAX_VALUE
           || (index + 1) % groupSize == 0
           || includedSequences.stream().anyMatch(last -> sequence <= last && last < next)) {
-        parts.add(new Part(sequence, distance, amount));
+        parts.add(new Part(sequence, distance, amount, actor));
         distance = 0;
         amount = BigInteger.ZERO;
       }
@@ -392,8 +405,10 @@ final class CounterRevert {
    * Takes the writes of this job and of the reverted ones out of the mutable {@code assignments}.
    */
   private void applyCancellations(List<Entry> assignments) {
-    listForeignCancellations().forEach(cancellation -> cancellation.applyTo(assignments));
     // A rejoin does not rename the runs in the history's entries.
+    assignments.replaceAll(
+        each -> current.contains(each) ? each : counter.splitRuns.addRenamedTerms(each));
+    listForeignCancellations().forEach(cancellation -> cancellation.applyTo(assignments));
     counter.createCancellation(Increment::run, removals).applyTo(assignments);
     counter.createCancellation(Increment::presentRun, removals).applyTo(assignments);
   }
@@ -434,7 +449,7 @@ final class CounterRevert {
             .allMatch(
                 write ->
                     cancellations.stream().anyMatch(each -> each.cancelsSingleWrite(write.dot())))
-        && terms.spans().stream()
+        && SplitRuns.removeRenamedSpans(terms.spans()).stream()
             .allMatch(span -> counter.isCancelled(Range.of(path, span), subtractions));
   }
 
@@ -530,7 +545,9 @@ final class CounterRevert {
       floors.sort(Entry::compareKey);
       var rest =
           new BaseTerms(
-              terms.spans().stream().flatMap(span -> span.subtract(countedSpans).stream()).toList(),
+              terms.spans().stream()
+                  .flatMap(span -> counter.splitRuns.subtractSpans(span, countedSpans).stream())
+                  .toList(),
               terms.singleWrites().stream()
                   .filter(
                       write ->
@@ -551,9 +568,8 @@ final class CounterRevert {
         : List.of();
   }
 
-  private static List<Range> intersect(Range range, BaseTerms terms) {
-    return terms.spans().stream()
-        .filter(span -> BaseTerms.isSameDot(span.run(), range.getRun()))
+  private List<Range> intersect(Range range, BaseTerms terms) {
+    return counter.splitRuns.convertSpans(terms.spans(), range.getRun()).stream()
         .map(
             span ->
                 new Range(
@@ -561,7 +577,6 @@ final class CounterRevert {
                     range.lower().max(span.lower()),
                     range.upper().min(span.upper())))
         .filter(common -> !common.isEmpty())
-        .distinct()
         .toList();
   }
 
@@ -611,7 +626,9 @@ final class CounterRevert {
               .map(each -> getIncludedPoint(each, range))
               .reduce(range.lower(), RunPoint::max);
       if (lower.sequence() < range.upper().sequence()) {
-        for (Span span : new Span(range.getRun(), lower, range.upper()).subtract(terms.spans())) {
+        for (Span span :
+            counter.splitRuns.subtractSpans(
+                new Span(range.getRun(), lower, range.upper()), terms.spans())) {
           if (!counter.isCancelled(Range.of(path, span), subtractions)) {
             spans.add(span);
             restoredAmounts.addAll(
@@ -657,10 +674,11 @@ final class CounterRevert {
       amount = amount.add(write.amount());
     }
     floors.sort(Entry::compareKey);
-    spans.addAll(terms.spans());
+    List<Span> allSpans = counter.splitRuns.addRenamedSpans(spans);
+    allSpans.addAll(terms.spans());
     var sum =
         new BaseTerms(
-            BaseTerms.mergeSpans(spans),
+            BaseTerms.mergeSpans(allSpans),
             singleWrites,
             cancelledSequences,
             terms.jobId(),

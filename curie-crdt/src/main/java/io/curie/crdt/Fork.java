@@ -126,7 +126,8 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
                     entry,
                     Counters.getAmount(entry),
                     floors,
-                    BaseTerms.of(entry).rename(this),
+                    BaseTerms.of(entry)
+                        .rename(this, run -> findForkPoint(entry, run, otherEntries, prunedFloors)),
                     rename(entry.stamp()))
                 : Counters.replaceIncludedFloors(entry, floors, rename(entry.stamp())));
       } else if (Counters.isCancellation(entry)) {
@@ -136,8 +137,9 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
                 .toEntry(entry.copyPrefix(entry.pathLength()), rename(entry.stamp()))
                 .withOrdinal(entry.ordinal()));
       } else if (entry.getKind() == EntryKey.COUNTER) {
+        Entry source = Counters.isSubtraction(entry) ? renameParts(entry, entries) : entry;
         renamed.add(
-            Counters.renameRun(entry, rename(Counters.getRun(entry)), rename(entry.stamp())));
+            Counters.renameRun(source, rename(Counters.getRun(entry)), rename(entry.stamp())));
       } else if (entry.isRemoval()) {
         renamed.add(
             RemovalEntries.createEntry(
@@ -156,6 +158,43 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     }
     renamed.sort(null);
     return renamed;
+  }
+
+  /**
+   * Returns the last point before the fork of {@code run} in the counter of {@code member}, or
+   * {@link RunPoint#START} if it has none or that is unknown.
+   */
+  private RunPoint findForkPoint(
+      Entry member, Dot run, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
+    if (run.sequence() > lastCommonSequence) {
+      return RunPoint.START;
+    }
+    byte[] key = Counters.createTotalKey(member.copyPrefix(member.pathLength()), run);
+    Entry total = Entry.of(key, BigInteger.ZERO.toByteArray(), member.stamp());
+    PrunedFloor pruned = prunedFloors.get(PrunedFloor.getRunId(total));
+    if (pruned != null && pruned.lastSequence() <= lastCommonSequence) {
+      return new RunPoint(pruned.lastSequence(), pruned.amount());
+    }
+    List<Entry> otherRun = selectRun(otherEntries, total);
+    return otherRun.isEmpty() || otherRun.stream().anyMatch(this::spansFork)
+        ? RunPoint.START
+        : RunPoint.of(otherRun.getFirst());
+  }
+
+  /** A cancellation among {@code entries} divides a part with increments on both sides. */
+  private Entry renameParts(Entry entry, List<Entry> entries) {
+    Subtraction subtraction = Subtraction.of(entry);
+    for (Entry each : Entries.selectPrefix(entries, Slot.getKey(entry))) {
+      if (Counters.isCancellation(each)) {
+        subtraction =
+            Cancellation.of(each)
+                .splitParts(subtraction, new TreeSet<>(Set.of(lastCommonSequence)));
+      }
+    }
+    return subtraction
+        .rename(this)
+        .toEntry(entry.copyPrefix(entry.pathLength()), entry.stamp())
+        .withOrdinal(entry.ordinal());
   }
 
   /** Renames the floors inside an entry. A run that spans the fork gets one for each part. */

@@ -124,7 +124,9 @@ final class RetractedCounter {
     Entry total = run.getFirst();
     Dot name = Counters.getRun(total);
     List<Subtraction> subtractions =
-        Subtraction.listEffective(counter).stream().filter(each -> each.appliesTo(name)).toList();
+        Subtraction.listEffective(counter).stream()
+            .flatMap(each -> each.selectRun(name).stream())
+            .toList();
     NavigableSet<RunPoint> includedPoints = listIncludedPoints(total);
     RunPoint start = run.getLast().isFloor() ? RunPoint.of(run.getLast()) : RunPoint.START;
     List<Part> parts = new ArrayList<>();

@@ -21,6 +21,10 @@ record RunPoint(long sequence, BigInteger amount) {
     return sequence <= other.sequence ? this : other;
   }
 
+  RunPoint subtract(BigInteger offset) {
+    return new RunPoint(sequence, amount.subtract(offset));
+  }
+
   void encode(ByteWriter writer) {
     writer.writeVarLong(sequence).writeBytes(amount.toByteArray());
   }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * run     = dot SUBTRACTION long(id) dot(cancelled run)
  * details = varint(first sequence) list(varint(sequence) varint(distance) bytes(amount))
+ *           [int(actor) for each part, if a rejoin has renamed one]
  * amount  = sum of those amounts
  * </pre>
  *
@@ -35,8 +37,27 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
    *
    * @param distance sums how far each one's sequence is from that of its predecessor in the run, if
    *     that is known. The distances of all increments of a range add up to its length.
+   * @param actor the present one of the run that holds the increments, which a {@link Fork} changes
    */
-  record Part(long sequence, long distance, BigInteger amount) {}
+  record Part(long sequence, long distance, BigInteger amount, int actor) {
+    /** Stands for the actor of the enclosing run. */
+    private static final int DEFAULT_ACTOR = -1;
+
+    Part(long sequence, long distance, BigInteger amount) {
+      this(sequence, distance, amount, DEFAULT_ACTOR);
+    }
+
+    Part withActor(int newActor) {
+      return new Part(sequence, distance, amount, newActor);
+    }
+  }
+
+  Subtraction {
+    parts =
+        parts.stream()
+            .map(part -> part.actor == Part.DEFAULT_ACTOR ? part.withActor(run.actor()) : part)
+            .toList();
+  }
 
   private static final Comparator<Entry> BY_VERSION =
       Comparator.<Entry>comparingLong(entry -> of(entry).getLastSequence())
@@ -105,12 +126,14 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
     ByteReader reader = readKeyAfterDot(entry);
     reader.skip(1);
     ByteReader details = Counters.readDetails(entry);
-    return new Subtraction(
-        reader.readLong(),
-        DotCodec.decode(reader),
-        details.readVarLong(),
+    long firstSequence = details.readVarLong();
+    List<Part> parts =
         details.readList(
-            part -> new Part(part.readVarLong(), part.readVarLong(), Counters.decodeAmount(part))));
+            part -> new Part(part.readVarLong(), part.readVarLong(), Counters.decodeAmount(part)));
+    if (details.hasRemaining()) {
+      parts = parts.stream().map(part -> part.withActor(details.readInt())).toList();
+    }
+    return new Subtraction(reader.readLong(), DotCodec.decode(reader), firstSequence, parts);
   }
 
   Entry toEntry(byte[] path, Stamp stamp) {
@@ -124,11 +147,43 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
                 .writeVarLong(part.sequence)
                 .writeVarLong(part.distance)
                 .writeBytes(part.amount.toByteArray()));
+    if (parts.stream().anyMatch(part -> part.actor != run.actor())) {
+      parts.forEach(part -> details.writeInt(part.actor));
+    }
     BigInteger sum = parts.stream().map(Part::amount).reduce(BigInteger.ZERO, BigInteger::add);
     return Entry.of(
         key.writeByte(EntryKey.TOTAL).toByteArray(),
         Counters.appendDetails(new ByteWriter(), details.toByteArray(), sum),
         stamp);
+  }
+
+  /** Gives the parts after {@code fork} the new name of their run. */
+  Subtraction rename(Fork fork) {
+    List<Part> renamed =
+        parts.stream()
+            .map(part -> part.withActor(fork.renameRun(getRun(part), part.sequence).actor()))
+            .toList();
+    return new Subtraction(id, run, firstSequence, renamed);
+  }
+
+  Dot getRun(Part part) {
+    return new Dot(part.actor, run.sequence());
+  }
+
+  /**
+   * Returns whether {@code part} cancels increments of the run with the name {@code other} in the
+   * same record. The part of a rejoin has no exact sequence, by which a fork could rename it.
+   */
+  boolean isPartOfRun(Part part, Dot other) {
+    return isFromRejoin() ? appliesTo(other) : getRun(part).equals(other);
+  }
+
+  /** Returns this subtraction with only the parts of the run {@code name}, if it has any. */
+  Optional<Subtraction> selectRun(Dot name) {
+    List<Part> selected = parts.stream().filter(part -> isPartOfRun(part, name)).toList();
+    return selected.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Subtraction(id, run, firstSequence, selected));
   }
 
   long getLastSequence() {
@@ -309,9 +364,9 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
     List<Entry> runs = Entries.filter(entries, Counters::isContinuable);
     BigInteger sum = BigInteger.ZERO;
     for (Subtraction subtraction : subtractions) {
-      List<Entry> members =
-          Entries.filter(runs, entry -> subtraction.appliesTo(Counters.getRun(entry)));
       for (Part part : subtraction.parts) {
+        List<Entry> members =
+            Entries.filter(runs, entry -> subtraction.isPartOfRun(part, Counters.getRun(entry)));
         Entry total = findTotal(members, part);
         if (total != null
             && !isFloored(members, total, part)
