@@ -299,6 +299,15 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return renameRun(dot, dot.sequence());
   }
 
+  /** Returns whether a floor in {@code run} removes all increments of {@code total}. */
+  static boolean isRemoved(Entry total, List<Entry> run) {
+    return run.stream()
+        .anyMatch(
+            floor ->
+                floor.isFloor()
+                    && Counters.getLastSequence(floor) >= Counters.getLastSequence(total));
+  }
+
   static List<Entry> selectRun(List<Entry> entries, Entry member) {
     return Entries.filter(entries, entry -> Counters.isSameRun(entry, member));
   }

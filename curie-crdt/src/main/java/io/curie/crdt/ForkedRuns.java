@@ -242,7 +242,15 @@ public final class ForkedRuns {
               && Counters.includesFloors(entry)
               && Counters.listIncludedFloors(entry).stream()
                   .anyMatch(floor -> isSplitOff(rejoin, floor));
+      // A revert has removed only the split-off increments, and their floor is pruned.
+      boolean lacksSplitRun =
+          isRunTotal(entry)
+              && Counters.getRunOwner(entry) == rejoin.actor()
+              && Counters.getRun(entry).sequence() <= rejoin.lastCommonSequence()
+              && prunedFloors.containsKey(PrunedFloor.getRunId(entry, rejoin.newActor()))
+              && !Fork.isRemoved(entry, selectRun(entries, entry));
       if (includesSplitRun
+          || lacksSplitRun
           || (isSplitOff(rejoin, entry)
               && entries.contains(entry)
               && (mayReferToRuns(entries, entry)
@@ -266,6 +274,13 @@ public final class ForkedRuns {
     List<Entry> earlier =
         selectRun(entries, Counters.moveToRun(member, run, BigInteger.ZERO, member.stamp()));
     boolean isBaseRemoved = later.getLast().isFloor();
+    // A revert can remove only the later increments, which no floor of the joined run can express.
+    if (isBaseRemoved
+        && !earlier.isEmpty()
+        && earlier.getFirst().isTotal()
+        && !Fork.isRemoved(earlier.getFirst(), earlier)) {
+      return false;
+    }
     long lastSequence = earlier.isEmpty() ? 0 : Counters.getLastSequence(earlier.getFirst());
     BigInteger base = earlier.isEmpty() ? BigInteger.ZERO : Counters.getAmount(earlier.getFirst());
     List<Integer> owners = new ArrayList<>(List.of(rejoin.actor()));

@@ -80,6 +80,36 @@ final class RejoinedCounterTest {
     assertThat(runScript(script, true).getLast()).containsExactly(Value.from(1 << 19));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoneRejoinReportsARunOfWhichARevertHasRemovedTheEnd(boolean isFloorPruned) {
+    var site = new HistoryReplica(0);
+    var lost = new HistoryReplica(1);
+    save(lost, null, builder().increment("count", 100));
+    site.converge(lost);
+    int actor = lost.replica.actor;
+    var fork = new Fork(actor, site.replica.sequences.get(actor), Actor.getSalvageActor(actor));
+    save(lost, "A", builder().increment("count", 4));
+    site.rejoin(lost, fork.newActor());
+    site.revert("A");
+    List<Entry> floors = Entries.filter(site.replica.record.listStoredEntries(), Entry::isFloor);
+    Entry floor = Entries.filter(floors, each -> each.getKind() == EntryKey.COUNTER).getFirst();
+    // The cancellation is pruned in either case.
+    List<Entry> kept =
+        Entries.filter(
+            site.replica.record.listStoredEntries(),
+            each -> !Counters.isCancellation(each) && !(isFloorPruned && each.equals(floor)));
+    VersionVector frontier = site.replica.record.getFrontier();
+    RecordDiff diff = RecordDiff.create(kept, frontier, VersionVector.EMPTY);
+    CrdtRecord record = CrdtRecord.EMPTY.join(VersionVector.EMPTY, diff, frontier);
+    Map<Long, PrunedFloor> prunedFloors =
+        isFloorPruned
+            ? Map.of(PrunedFloor.getRunId(floor), PrunedFloor.fromEntry(floor))
+            : Map.of();
+
+    assertThat(ForkedRuns.undoRejoins(List.of(fork), record, prunedFloors).isExact()).isFalse();
+  }
+
   @Test
   void rejoinGivesTheResultOfAHeal() {
     Seeds.runEach(
