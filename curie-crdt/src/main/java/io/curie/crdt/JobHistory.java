@@ -205,9 +205,12 @@ final class JobHistory {
   /** Returns the job's reverts that have read a write of the job which the history lacks. */
   List<RecordedWrite> listRevertsOfExpiredWrites() {
     Set<String> ids = new HashSet<>();
-    listSteps(Role.JOB).forEach(step -> ids.add(step.write.getId()));
+    listSteps(Role.JOB).forEach(step -> ids.add(RecordedWrite.removeOrder(step.write.getId())));
     return listSteps(Role.REVERT).stream()
-        .filter(step -> step.oldestWriteId != null && !ids.contains(step.oldestWriteId))
+        .filter(
+            step ->
+                step.oldestWriteId != null
+                    && !ids.contains(RecordedWrite.removeOrder(step.oldestWriteId)))
         .map(step -> step.write)
         .toList();
   }

@@ -36,6 +36,7 @@ public record RecordedWrite(
 
   private static final byte[] ENTRY_KEY = {EntryKey.HISTORY};
   private static final long ORDER_MASK = (1L << 48) - 1;
+  private static final int ORDER_DIGIT_COUNT = 12;
 
   /**
    * Implements {@link CrdtRecord#evaluateAll}: returns the deltas of a write to {@code before},
@@ -167,9 +168,17 @@ public record RecordedWrite(
    */
   public String getId() {
     HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(~sequences.getSum() & ORDER_MASK, 12)
+    return hex.toHexDigits(~sequences.getSum() & ORDER_MASK, ORDER_DIGIT_COUNT)
         + hex.toHexDigits(actor)
         + hex.toHexDigits(timeMillis, 6);
+  }
+
+  /**
+   * Returns the actor and the time in {@code id}. The rest differs between the original of a
+   * batch's write and its repetition after a rollback, of which a rejoin keeps one.
+   */
+  static String removeOrder(String id) {
+    return id.substring(ORDER_DIGIT_COUNT);
   }
 
   public long getExpiryMillis() {

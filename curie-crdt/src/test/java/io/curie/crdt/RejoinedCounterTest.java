@@ -111,6 +111,26 @@ final class RejoinedCounterTest {
   }
 
   @Test
+  void revertOfARepeatedWriteDoesNotMakeItsOriginalExpired() {
+    var site = new HistoryReplica(0);
+    save(site, "A", builder().increment("count", 1));
+    RecordedWrite original = site.listWrites().getFirst();
+    var repetition =
+        new RecordedWrite(
+            original.actor(),
+            original.sequences().with(original.actor(), 77),
+            original.timeMillis(),
+            original.retentionDays(),
+            original.author(),
+            original.operation(),
+            original.effect());
+    var revert = (Mutation.Revert) site.planRevert("A").mutation();
+    site.write("A", new Mutation.Revert(revert.plan(), revert.deltaCount(), repetition.getId()));
+
+    assertThat(site.revert("A").failure()).isNull();
+  }
+
+  @Test
   void rejoinGivesTheResultOfAHeal() {
     Seeds.runEach(
         3000,
