@@ -258,8 +258,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     // A total precedes its floor, and a floor without a total has observed the last one.
     Entry base = otherRun.getFirst();
     Entry moved = moveToNewRun(entry, Counters.getAmount(base));
-    boolean isBaseRemoved =
-        base.isFloor() || run.stream().anyMatch(each -> each.isFloor() && spansFork(each));
+    boolean isBaseRemoved = base.isFloor() || isRemoved(base, run);
     return isBaseRemoved ? List.of(moved) : List.of(base, moved);
   }
 

@@ -285,9 +285,6 @@ record Subtraction(long id, Dot run, long firstSequence, List<Part> parts) {
         listEffective(counter).stream()
             .filter(each -> each.appliesTo(Counters.getRun(total)))
             .toList();
-    if (subtractions.isEmpty()) {
-      return segments;
-    }
     List<Segment> remaining = new ArrayList<>();
     RunPoint lower =
         counter.stream()

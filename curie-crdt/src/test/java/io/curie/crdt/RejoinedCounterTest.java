@@ -10,6 +10,7 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,23 @@ final class RejoinedCounterTest {
             : Map.of();
 
     assertThat(ForkedRuns.undoRejoins(List.of(fork), record, prunedFloors).isExact()).isFalse();
+  }
+
+  @Test
+  void rejoinKeepsNoTotalWhoseIncrementsAreAllRemoved() {
+    var site = new HistoryReplica(0);
+    var lost = new HistoryReplica(1);
+    save(lost, null, builder().increment("count", 1));
+    site.converge(lost);
+    ReadContext read = lost.replica.getContext();
+    lost.update(null, builder().increment("count", 256).eventTime(Instant.ofEpochSecond(1)));
+    Update retraction = builder().set("count", null).eventTime(Instant.ofEpochSecond(2)).build();
+    lost.write(null, Mutation.of(retraction), read);
+
+    site.rejoin(lost, Actor.getSalvageActor(lost.replica.actor));
+
+    assertThat(listValues(site).getFirst()).isEqualTo(Value.from(null));
+    assertThat(listValues(site)).isEqualTo(listValues(lost));
   }
 
   @Test
