@@ -187,7 +187,7 @@ final class RevertWorkload {
           break;
         }
         if (!(response instanceof RevertPage page)
-            || page.results().stream().anyMatch(RevertWorkload::isUnfinished)) {
+            || page.results().stream().anyMatch(result -> isUnfinished(result, hasWipedSite))) {
           unfinishedRevert = "the revert of job=" + job + " answered " + response;
           break;
         }
@@ -214,8 +214,14 @@ final class RevertWorkload {
     return null;
   }
 
-  private static boolean isUnfinished(RevertResult result) {
-    return result.isChanged() || result.failure() != null;
+  /**
+   * A record that lost history may have edited gets {@code not_found}. Its values are still checked
+   * unless the revert also ends with that error.
+   */
+  private static boolean isUnfinished(RevertResult result, boolean hasWipedSite) {
+    Response.Failure failure = result.failure();
+    return result.isChanged()
+        || (failure != null && !(hasWipedSite && failure.code() == ErrorCode.NOT_FOUND));
   }
 
   /** Includes the increment of the creation. A wipe may lose the site's own increments. */
