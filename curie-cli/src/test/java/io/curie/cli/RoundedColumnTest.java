@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cell format's rounding of an exported column is no edit. */
 final class RoundedColumnTest extends TransferFixture {
@@ -108,6 +109,23 @@ final class RoundedColumnTest extends TransferFixture {
     } else {
       result.assertSuccess();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a field's own number is checked",
+      withExceptions = AssertionError.class)
+  void arrayThatALibraryHasRoundedChangesNoRecord() throws IOException {
+    createTable("array")
+        .update("k", Update.builder().set("value", List.of(0.010213888065407066)).build());
+    Map<String, RecordContent> expected = readTable("array");
+    Path file = directory.resolve("array.jsonl");
+    execute("export array " + file).assertSuccess();
+    replaceInFile(file, "0\\.010213888065407066", "0.0102138881");
+
+    execute("import array " + file);
+
+    assertThat(readTable("array")).isEqualTo(expected);
   }
 
   @Test
