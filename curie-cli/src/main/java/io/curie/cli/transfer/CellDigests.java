@@ -43,6 +43,7 @@ final class CellDigests {
   private static final String CONFLICT_TRAIT = "conflict";
   private static final String EXTRA_TRAIT = "extra";
   private static final String HIDDEN_TRAIT = "hidden";
+  private static final String UNKNOWN_HIDDEN_TRAIT = "unknown-hidden";
   private static final String READ_ONLY_TRAIT = "read-only";
 
   /** Tests what the row had when it was exported. */
@@ -180,6 +181,18 @@ final class CellDigests {
       digests.add(digestConflict(hash, FieldPaths.getSubtree(content.fields(), field)));
     }
     return new CellDigests(digests.build().sorted().toArray(), probes);
+  }
+
+  /** Records that the exporting token may have hidden fields which its site has not reported. */
+  CellDigests withUnknownHiddenFields() {
+    LongStream traits =
+        LongStream.of(digestKeyTrait(HIDDEN_TRAIT), digestKeyTrait(UNKNOWN_HIDDEN_TRAIT));
+    return new CellDigests(
+        LongStream.concat(Arrays.stream(sortedDigests), traits).sorted().toArray(), probes);
+  }
+
+  boolean hasUnknownHiddenFields() {
+    return hasKeyTrait(UNKNOWN_HIDDEN_TRAIT);
   }
 
   /** Returns the probes of the values and the names, each after a {@link #PROBE_SEPARATOR}. */

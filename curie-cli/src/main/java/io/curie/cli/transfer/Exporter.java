@@ -262,19 +262,21 @@ public final class Exporter {
           for (ExportedRecord record : records) {
             RecordData data = record.data();
             RecordContent content = record.decodeContent();
+            CellDigests digests =
+                CellDigests.create(
+                        origin,
+                        data.key(),
+                        content,
+                        format == Format.CSV ? layout : null,
+                        hiddenFields.fields())
+                    .withReadOnlyFields(origin, data.key(), content, record.readOnlyFields());
             var base =
                 new ExportBase(
                     origin.hashRecord(data.key()),
                     exportId,
                     data.context(),
                     selection,
-                    CellDigests.create(
-                            origin,
-                            data.key(),
-                            content,
-                            format == Format.CSV ? layout : null,
-                            hiddenFields.fields())
-                        .withReadOnlyFields(origin, data.key(), content, record.readOnlyFields()));
+                    hiddenFields.areUnknown() ? digests.withUnknownHiddenFields() : digests);
             text.add(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, base);

@@ -37,6 +37,12 @@ record ImportRequests(String table, Origin origin, WritePolicy policy) {
       throw CurieException.invalidRequest(
           "the output of scan or get does not show which fields are sets, counters or unselected; use `curie export` for --replace");
     }
+    if (policy.mode() == Mode.REPLACE
+        && row.base() != null
+        && row.base().digests().hasUnknownHiddenFields()) {
+      throw CurieException.invalidRequest(
+          "the exporting site did not report its token's hidden fields, which --replace would remove; export again with an admin token, or from an upgraded site");
+    }
     CellDigests.Matcher cells = findExportedCells(row);
     if (cells == null) {
       EditedCells.checkForeignRow(row);

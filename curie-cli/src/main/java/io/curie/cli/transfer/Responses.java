@@ -51,8 +51,9 @@ public final class Responses {
    * The fields of a table that any group of a token hides.
    *
    * @param variesByGroup whether another group may show some of them
+   * @param areUnknown whether the token may have some, but its site runs 0.3.0 and reports none
    */
-  record HiddenFields(List<FieldPath> fields, boolean variesByGroup) {}
+  record HiddenFields(List<FieldPath> fields, boolean variesByGroup, boolean areUnknown) {}
 
   static HiddenFields fetchHiddenFields(CurieClient client, String table) throws ApiException {
     var request = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of("table", table)));
@@ -63,7 +64,8 @@ public final class Responses {
         names == null
             ? List.of()
             : names.asList().stream().map(name -> FieldPath.parse(name.asString())).toList(),
-        Value.of(true).equals(status.get("token_hidden_fields_vary")));
+        Value.of(true).equals(status.get("token_hidden_fields_vary")),
+        names == null && !Value.of("admin").equals(status.get("token_role")));
   }
 
   /** Returns the member {@code name} of an object in a site's status. */
