@@ -20,12 +20,15 @@ import java.util.TreeSet;
 final class CopiedRow {
   private CopiedRow() {}
 
-  static void planEdits(ImportPlan plan, Mode mode) {
+  static void planEdits(ImportPlan plan, Mode mode, Mutation.Rules rules) {
     Set<FieldPath> refilledPaths = mode == Mode.REPLACE ? replaceOtherTypes(plan) : Set.of();
     for (FieldPath root : listRoots(plan.rowFields)) {
       List<TypedValue> values = requireNonNull(plan.rowFields.get(root));
       if (!plan.isStored(root)) {
         if (mode == Mode.MERGE && !findOverlap(plan.storedFields, root).isEmpty()) {
+          if (!rules.isBeforeVersion5() && plan.isStoredInAnyOrder(root)) {
+            continue;
+          }
           throw new ImportRefusal(Outcome.OTHER_VALUE, root);
         }
         plan.writeField(root);

@@ -118,7 +118,7 @@ public final class ImportEvaluator {
       throw new CurieException(ErrorCode.PRECONDITION_FAILED, "mode=create, but the record exists");
     }
     var plan = new ImportPlan(row, RecordContent.fromBody(renderBefore()));
-    CopiedRow.planEdits(plan, row.mode());
+    CopiedRow.planEdits(plan, row.mode(), mutation.rules());
     List<List<FieldEdit>> steps = plan.listSteps();
     if (!steps.getFirst().isEmpty()) {
       applySteps(steps, record.getContext(sequences, null));

@@ -7,6 +7,7 @@ import static io.curie.protocol.FieldPaths.listPrefixes;
 import static io.curie.protocol.FieldPaths.listRoots;
 import static io.curie.protocol.FieldPaths.startsWithAny;
 
+import com.google.common.collect.Maps;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.ImportPreview.Outcome;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** Collects the edits that apply an imported row to an existing record. */
 final class ImportPlan {
@@ -52,16 +54,29 @@ final class ImportPlan {
 
   /** Returns whether the record has exactly the row's values at {@code root} and below it. */
   boolean isStored(FieldPath root) {
+    return matchesStored(root, values -> values);
+  }
+
+  /**
+   * Ignores the order of the values that a conflict does not display. It can follow from event
+   * times, which a copy lacks.
+   */
+  boolean isStoredInAnyOrder(FieldPath root) {
+    return matchesStored(root, values -> List.of(values.getFirst(), Set.copyOf(values)));
+  }
+
+  private boolean matchesStored(FieldPath root, Function<List<TypedValue>, Object> normalizer) {
     List<TypedValue> values = rowFields.get(root);
     if (values != null && values.size() == 1) {
       return values.equals(storedFields.get(root));
     }
     SortedMap<FieldPath, List<TypedValue>> field = new TreeMap<>(getSubtree(rowFields, root));
-    SortedMap<FieldPath, List<TypedValue>> stored = getSubtree(storedFields, root);
-    if (values != null && !field.equals(stored)) {
+    Map<FieldPath, Object> stored =
+        Maps.transformValues(getSubtree(storedFields, root), normalizer::apply);
+    if (values != null && !stored.equals(Maps.transformValues(field, normalizer::apply))) {
       field.put(root, new RecordContent(field, false).abbreviateConflict(root));
     }
-    return field.equals(stored);
+    return stored.equals(Maps.transformValues(field, normalizer::apply));
   }
 
   Set<FieldPath> getAbsentPaths() {
