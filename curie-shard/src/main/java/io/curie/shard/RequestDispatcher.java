@@ -395,6 +395,13 @@ final class RequestDispatcher {
       Request.TableRequest request,
       ClientRequest origin,
       Consumer<Response> callback) {
+    if (request instanceof Request.Write write
+        && write.idempotencyKey() != null
+        && !isErasure(write)
+        && catalog.getDroppedTables().contains(write.table())) {
+      refuseUnlessRepeated(write, origin.withRefusal(Catalog.createTableError(write.table())));
+      return;
+    }
     Catalog.Table table = getTable(catalog, request);
     switch (request) {
       case Request.Get get -> gets.getRecord(get, callback);
@@ -443,11 +450,23 @@ final class RequestDispatcher {
 
   /** A dropped table accepts erasures, because files and other sites may still hold its records. */
   private static Catalog.Table getTable(Catalog catalog, Request.TableRequest request) {
-    return (request instanceof Request.EraseRecord
-                || (request instanceof Request.Bulk bulk && bulk.isErasure()))
-            && catalog.getDroppedTables().contains(request.table())
+    return isErasure(request) && catalog.getDroppedTables().contains(request.table())
         ? new Catalog.Table(request.table(), /* requiresContext= */ true)
         : catalog.getTable(request.table());
+  }
+
+  private static boolean isErasure(Request request) {
+    return request instanceof Request.EraseRecord
+        || (request instanceof Request.Bulk bulk && bulk.isErasure());
+  }
+
+  /** An earlier attempt of {@code write} may have been applied before its table's drop. */
+  private void refuseUnlessRepeated(Request.Write write, ClientRequest refused) {
+    var table = new Catalog.Table(write.table(), /* requiresContext= */ true);
+    switch (write) {
+      case Request.RecordWrite single -> writes.write(table, single, refused.size(), refused);
+      case Request.Bulk bulk -> writes.writeBulk(table, bulk, refused.size(), refused);
+    }
   }
 
   private IndexSelection selectIndex(Catalog catalog, Catalog.Table table, String name) {

@@ -231,25 +231,11 @@ final class RequestGateway {
   /** An earlier attempt may have been applied before a rotation made its versions invalid. */
   private void refuseUnlessRepeated(
       Request operation, ClientRequest origin, CurieException refusal) {
-    Failure failure = Failure.of(refusal);
-    if (!(operation.unwrap() instanceof Request.Write write) || write.idempotencyKey() == null) {
-      origin.accept(failure);
-      return;
+    if (operation.unwrap() instanceof Request.Write write && write.idempotencyKey() != null) {
+      startOperation(operation, origin.withRefusal(refusal));
+    } else {
+      origin.accept(Failure.of(refusal));
     }
-    // The partition does not record this code, so a client can retry without the versions.
-    var unrecorded = new CurieException(ErrorCode.SITE_BEHIND, refusal.getMessage());
-    startOperation(
-        operation,
-        origin
-            .withRefusal(unrecorded)
-            .withResponder(
-                (_, response) -> origin.accept(isWhollyBehind(response) ? failure : response)));
-  }
-
-  private static boolean isWhollyBehind(Response response) {
-    return response instanceof Response.BulkResults bulk
-        ? bulk.results().stream().allMatch(RequestGateway::isWhollyBehind)
-        : response instanceof Failure failure && failure.code() == ErrorCode.SITE_BEHIND;
   }
 
   /** Starts a request whose waits have ended. Any of them may have brought a revocation. */

@@ -255,9 +255,13 @@ public final class Catalog {
   public Table getTable(String name) {
     Table table = findTable(name);
     if (table == null) {
-      throw new CurieException(ErrorCode.UNKNOWN_TABLE, "table " + name + " is not declared");
+      throw createTableError(name);
     }
     return table;
+  }
+
+  public static CurieException createTableError(String name) {
+    return new CurieException(ErrorCode.UNKNOWN_TABLE, "table " + name + " is not declared");
   }
 
   /** Returns whether a name that this catalog lacks may be that of a dropped table. */

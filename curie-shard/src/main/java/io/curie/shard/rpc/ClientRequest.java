@@ -1,6 +1,7 @@
 package io.curie.shard.rpc;
 
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
@@ -39,8 +40,23 @@ public record ClientRequest(
     return new ClientRequest(request, size, startNanos, callback, newResponder, refusal);
   }
 
-  public ClientRequest withRefusal(CurieException newRefusal) {
-    return new ClientRequest(request, size, startNanos, callback, responder, newRefusal);
+  /** Returns this write as one that gets {@code error}, unless an earlier attempt has a result. */
+  public ClientRequest withRefusal(CurieException error) {
+    // The partition does not record this code, so a later retry can still be applied.
+    var unrecorded = new CurieException(ErrorCode.SITE_BEHIND, error.getMessage());
+    return new ClientRequest(
+        request,
+        size,
+        startNanos,
+        callback,
+        (_, response) -> accept(isWhollyBehind(response) ? Response.Failure.of(error) : response),
+        unrecorded);
+  }
+
+  private static boolean isWhollyBehind(Response response) {
+    return response instanceof Response.BulkResults bulk
+        ? bulk.results().stream().allMatch(ClientRequest::isWhollyBehind)
+        : response instanceof Response.Failure failure && failure.code() == ErrorCode.SITE_BEHIND;
   }
 
   @Override
