@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import static io.curie.protocol.FieldPaths.findOverlap;
+import static io.curie.protocol.FieldPaths.listPrefixes;
 import static io.curie.protocol.FieldPaths.listRoots;
 import static io.curie.protocol.FieldPaths.startsWithAny;
 import static java.util.Objects.requireNonNull;
@@ -18,10 +19,17 @@ import java.util.TreeSet;
 
 /** Plans an imported row that has no context, and so observes the whole record. */
 final class CopiedRow {
+  private static final List<TypedValue> NULL_REGISTER = List.of(TypedValue.plain(Value.NULL));
+
   private CopiedRow() {}
 
   static void planEdits(ImportPlan plan, Mode mode, Mutation.Rules rules) {
-    Set<FieldPath> refilledPaths = mode == Mode.REPLACE ? replaceOtherTypes(plan) : Set.of();
+    Set<FieldPath> refilledPaths =
+        switch (mode) {
+          case REPLACE -> replaceOtherTypes(plan);
+          case OVERWRITE -> rules.isBeforeVersion5() ? Set.of() : replaceNulls(plan);
+          default -> Set.of();
+        };
     for (FieldPath root : listRoots(plan.rowFields)) {
       List<TypedValue> values = requireNonNull(plan.rowFields.get(root));
       if (!plan.isStored(root)) {
@@ -78,6 +86,18 @@ final class CopiedRow {
       }
     }
     return refilledPaths;
+  }
+
+  /** Refills and returns the fields that store null where the row has an object's members. */
+  private static Set<FieldPath> replaceNulls(ImportPlan plan) {
+    Set<FieldPath> nullPaths = new TreeSet<>();
+    for (FieldPath root : listRoots(plan.rowFields)) {
+      listPrefixes(root).stream()
+          .filter(path -> !path.equals(root) && NULL_REGISTER.equals(plan.storedFields.get(path)))
+          .forEach(nullPaths::add);
+    }
+    nullPaths.forEach(plan::refillField);
+    return nullPaths;
   }
 
   private static boolean isAssignable(List<TypedValue> stored, TypedValue expected) {
