@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
   /**
    * An increment replaces the stamp of the total that it continues. So it leaves this actor's total
-   * with the latest event time to later events, and an actor needs at most two runs.
+   * with the latest event time to later events, and an actor needs at most two runs. The time of a
+   * cancelled increment does not count.
    */
   @Nullable Entry findContinuedTotal(List<Entry> entries, long restartSequence) {
     Entry continued = null;
@@ -23,7 +24,9 @@ record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
           && entry.getDot().actor() == stamp.dot().actor()
           && entry.getDot().sequence() > restartSequence
           && Counters.isContinuable(entry)) {
-        if (rules.isBeforeVersion5() || !entry.stamp().hasLaterEventThan(stamp)) {
+        if (rules.isBeforeVersion5()
+            || !entry.stamp().hasLaterEventThan(stamp)
+            || !Subtraction.omitCancelledTotals(entries).contains(entry)) {
           return entry;
         }
         if (latest == null || entry.stamp().compareTo(latest.stamp()) > 0) {

@@ -17,11 +17,13 @@ import io.curie.protocol.Value;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timed null retracts concurrent earlier values, also after an edit in its own site. */
 final class DiscardedBlankTest {
@@ -215,5 +217,18 @@ final class DiscardedBlankTest {
     west.join(east);
 
     assertThat(west.read().fields().get(LAB)).isEqualTo(Type.SET.computeValue(List.of(2)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an assignment removes the blank instead of discarding it",
+      withExceptions = AssertionError.class)
+  void nullThatAnObjectHasReplacedHidesAConcurrentEarlierMember() {
+    send(east, 1, Type.MEMBERS.createEdit(1));
+    send(west, 2, builder().set("lab", null));
+    send(west, 3, builder().set("lab", Map.of("m3", 3)));
+    west.join(east);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(Type.MEMBERS.computeValue(List.of(3)));
   }
 }

@@ -361,6 +361,35 @@ final class RetractedCounterTest {
   }
 
   @Test
+  void olderNullRemovesNoIncrementThatFollowsARevert() {
+    var site = new HistoryReplica(0);
+    send(site.replica, 1, builder().increment("lab", 1));
+    site.update("job", builder().increment("lab", 1000).eventTime(getTime(4)));
+    site.revert("job");
+    send(site.replica, 3, builder().increment("lab", 10));
+    site.update(null, builder().increment("lab", 100));
+
+    assertThat(send(site.replica, 2, builder().set("lab", null), Protection.NONE))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(readValue(site.replica, LAB)).isEqualTo(Value.of(111));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the total with the latest event time keeps its stamp, and that was the job's",
+      withExceptions = AssertionError.class)
+  void olderNullRemovesNoIncrementThatPrecedesARevert() {
+    var site = new HistoryReplica(0);
+    site.update("job", builder().increment("lab", 1000).eventTime(getTime(4)));
+    send(site.replica, 3, builder().increment("lab", 10));
+    site.update(null, builder().increment("lab", 100));
+    site.revert("job");
+
+    assertThat(send(site.replica, 2, builder().set("lab", null), Protection.NONE))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
   void revertHidesNoIncrementThatAnOlderMessageFollows() {
     var site = new HistoryReplica(0);
     site.update("job", builder().increment("lab", 100).eventTime(getTime(9)));
