@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -253,9 +254,35 @@ final class JobHistory {
    */
   boolean isBlocked(Change change) {
     Step step = change.step;
-    return laterEdits.affectsSlot(change.slot, step)
+    return laterEdits.affectsSlot(change.slot, step, listRetractedTypes(change))
         || precedesLoss(step, change.slot)
         || (step.existence == null ? isDeletedWithoutEntry : precedesLoss(step, step.existence));
+  }
+
+  /**
+   * Returns the other types that the write of {@code change} has removed together with one of the
+   * {@link Retractions}. Their values must not return without it, so their edits do not block it.
+   */
+  private Set<Integer> listRetractedTypes(Change change) {
+    Slot slot = change.slot;
+    if (slot.getKind() != EntryKey.REGISTER
+        || Retractions.findTimeMillis(slot.listRemoved(), slot.pathLength()) == 0) {
+      return Set.of();
+    }
+    return changesBySlot.subMap(slot.getPath(), slot.key()).values().stream()
+        .flatMap(List::stream)
+        .filter(other -> other.step.equals(change.step) && !other.slot.before().isEmpty())
+        .map(other -> LaterEdits.getType(other.slot, slot.pathLength()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Without protection, an edit of a set or counter removes the registers of its conflict. */
+  private boolean removesOnlyForeignRegisters(Slot slot) {
+    return slot.getKind() == EntryKey.REGISTER
+        && slot.listAdded().isEmpty()
+        && slot.listRemoved().stream()
+            .map(this::findAuthor)
+            .allMatch(author -> author == null || author.role == Role.FOREIGN);
   }
 
   private static boolean mayRemoveRecord(Step step) {
@@ -334,7 +361,8 @@ final class JobHistory {
       changes.add(change);
     }
     if (step.role == Role.FOREIGN) {
-      laterEdits.addChange(slot, step.getCausalDot(), isMerged(change));
+      laterEdits.addChange(
+          slot, step.getCausalDot(), isMerged(change), !removesOnlyForeignRegisters(slot));
     }
   }
 
@@ -439,7 +467,7 @@ final class JobHistory {
       throw new WriteEffect.TooManyEntriesException();
     }
     Slot slot = Slot.of(entry);
-    laterEdits.addChange(slot, entry.getDot(), slot.isIncrement());
+    laterEdits.addChange(slot, entry.getDot(), slot.isIncrement(), /* changesType= */ true);
     if (entry.pathLength() == 0 && Existence.of(entry) == Existence.CREATION) {
       laterEdits.addReplacement(EntryKey.ROOT_PATH, entry.getDot());
     }

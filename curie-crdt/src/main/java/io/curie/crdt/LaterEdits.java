@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The changes of other writers to one record, each with the latest dots that made it. A change is a
@@ -30,8 +31,9 @@ final class LaterEdits {
 
   /**
    * Adds a change of {@code slot}. One that {@code isMerged}, like an increment, replaces nothing.
+   * Unless it {@code changesType}, it counts only for the types of the slot's ancestors.
    */
-  void addChange(Slot slot, Dot dot, boolean isMerged) {
+  void addChange(Slot slot, Dot dot, boolean isMerged, boolean changesType) {
     if (!isMerged) {
       addReplacement(slot.key(), dot);
     }
@@ -40,6 +42,9 @@ final class LaterEdits {
       addReplacement(slot.getPath(), dot);
     }
     for (int length : slot.listPathLengths()) {
+      if (length == slot.pathLength() && !changesType) {
+        continue;
+      }
       dotsByType.merge(
           new TypedPath(ByteBuffer.wrap(slot.key(), 0, length), getType(slot, length)),
           VersionVector.EMPTY.including(dot),
@@ -49,9 +54,10 @@ final class LaterEdits {
 
   /**
    * Returns whether an edit that {@code write} had not observed has changed {@code slot}, replaced
-   * its field or record, or changed its type.
+   * its field or record, or changed its type. The slot's field has had the {@code formerTypes}
+   * already.
    */
-  boolean affectsSlot(Slot slot, JobHistory.Step write) {
+  boolean affectsSlot(Slot slot, JobHistory.Step write, Set<Integer> formerTypes) {
     byte[] key = slot.key();
     if (isReplaced(key, key.length, write)
         || isReplaced(key, 0, write)
@@ -65,6 +71,7 @@ final class LaterEdits {
       for (int type : TYPES) {
         var other = new TypedPath(ByteBuffer.wrap(key, 0, length), type);
         if (type != getType(slot, length)
+            && (length < slot.pathLength() || !formerTypes.contains(type))
             && !write.hasObserved(dotsByType.getOrDefault(other, VersionVector.EMPTY))) {
           return true;
         }
@@ -78,7 +85,7 @@ final class LaterEdits {
         dotsByPrefix.getOrDefault(ByteBuffer.wrap(key, 0, length), VersionVector.EMPTY));
   }
 
-  private static int getType(Slot slot, int pathLength) {
+  static int getType(Slot slot, int pathLength) {
     return Math.max(EntryKey.CHILD, slot.key()[pathLength]);
   }
 }

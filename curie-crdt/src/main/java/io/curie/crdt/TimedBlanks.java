@@ -67,6 +67,21 @@ final class TimedBlanks {
       }
     }
     delta.clearNamed(registerKey, register -> !isTimedBlank(register));
+    discardObserved(reader, delta, path);
+  }
+
+  /** A form's assignment replaces the increments that a blank beside a displayed counter hides. */
+  static void discardBesideCounter(EntryReader reader, DeltaBuilder delta, byte[] path) {
+    List<Entry> entries = reader.list(path);
+    if (!entries.isEmpty()
+        && new Field(entries, path.length).getDisplayedKind() == EntryKey.COUNTER) {
+      discardObserved(reader, delta, path);
+    }
+  }
+
+  /** Discards the observed timed blanks of the field at {@code path}. */
+  private static void discardObserved(EntryReader reader, DeltaBuilder delta, byte[] path) {
+    byte[] registerKey = EntryKey.appendKind(path, EntryKey.REGISTER);
     List<Entry> blanks =
         Entries.filter(
             reader.list(registerKey), entry -> isTimedBlank(entry) && delta.isObserved(entry));
@@ -93,8 +108,7 @@ final class TimedBlanks {
   }
 
   /**
-   * Returns whether a {@code resolution} that discards a blank is that of {@link #clearField}, and
-   * not final.
+   * Returns whether a {@code resolution} that discards a blank is that of an edit, and not final.
    */
   static boolean isEdit(Resolution resolution) {
     return resolution.keptIds().isEmpty();

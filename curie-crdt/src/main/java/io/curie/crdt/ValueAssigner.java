@@ -434,6 +434,7 @@ final class ValueAssigner {
       if (!baseline.displaysNumber(path, value)) {
         delta.checkMayReplace();
         delta.assignCounter(path, baseline.listCounterEntries(path), value);
+        TimedBlanks.discardBesideCounter(reader, delta, path);
       }
       return;
     }

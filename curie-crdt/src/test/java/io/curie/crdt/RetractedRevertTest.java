@@ -7,14 +7,19 @@ import static io.curie.crdt.EventTimeTest.send;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.DiscardedBlankTest.Type;
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A revert restores what a field has displayed beside a concurrent timed null. */
@@ -65,6 +70,58 @@ final class RetractedRevertTest {
 
     assertThat(readValue(site, path)).as("day=%d", day).isEqualTo(readValue(twin, path));
     assertReadsAgree(site.replica, LAB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"set,TYPES", "set,NONE", "unset,TYPES", "unset,NONE", "form,TYPES", "form,NONE"})
+  void restoresTheNullOfACounterThatWasIncrementedSince(String operation, Protection protection) {
+    var site = new HistoryReplica(0);
+    send(site.replica, 1, builder().increment("lab", 100));
+    send(site.replica, 3, builder().increment("lab", 20));
+    retract(site, 2);
+    Update.Builder update =
+        switch (operation) {
+          case "set" -> builder().set("lab", 500);
+          case "unset" -> builder().unset("lab");
+          default -> builder().form(Map.of("lab", 500));
+        };
+    site.write("job", Mutation.of(update.build(), Protection.TYPES), site.replica.getContext());
+    site.write(null, Mutation.of(builder().increment("lab", 4).build(), protection));
+
+    assertThat(site.revert("job").keptFields()).isEmpty();
+
+    assertThat(readValue(site, LAB)).isEqualTo(Value.of(24));
+    assertThat(site.revert("job").isChanged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restoresTheNullOfAFieldThatWasEditedSince(Type type) {
+    var site = new HistoryReplica(0);
+    send(site.replica, 1, type.createEdit(1));
+    send(site.replica, 3, type.createEdit(3));
+    retract(site, 2);
+    site.update("job", builder().unset("lab"));
+    site.update(null, type.createEdit(4));
+
+    site.revert("job");
+
+    assertThat(readValue(site, LAB)).isEqualTo(type.computeValue(List.of(3, 4)));
+    assertThat(site.revert("job").isChanged()).isFalse();
+  }
+
+  @Test
+  void incrementThatRemovesAnUnreadNullBlocksNoAssignment() {
+    var site = new HistoryReplica(0);
+    send(site.replica, 3, builder().increment("lab", 20));
+    ReadContext context = site.replica.getContext();
+    retract(site, 2);
+    site.write("job", Mutation.of(builder().set("lab", 500).build(), Protection.TYPES), context);
+    site.write(null, Mutation.of(builder().increment("lab", 4).build(), Protection.NONE));
+
+    site.revert("job");
+
+    assertThat(readValue(site, LAB)).isEqualTo(Value.of(24));
   }
 
   private static Random createRandom(long seed) {
