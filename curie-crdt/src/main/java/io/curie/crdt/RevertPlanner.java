@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,15 +70,6 @@ public final class RevertPlanner {
       return new Content(
           ByteBuffer.wrap(entry.bytes(), entry.offset(), entry.getLength()),
           entry.stamp().timestampMillis());
-    }
-  }
-
-  /** The {@code eventTimestamp} is 0 for the elements without an event time. */
-  private record ElementGroup(ByteBuffer path, long eventTimestamp) {
-    static ElementGroup of(Entry entry) {
-      return new ElementGroup(
-          ByteBuffer.wrap(entry.bytes(), entry.offset(), entry.pathLength()),
-          entry.stamp().hasEventTime() ? entry.stamp().timestampMillis() : 0);
     }
   }
 
@@ -210,7 +200,7 @@ public final class RevertPlanner {
   private @Nullable RevertPlan createPlan() {
     history.getChangesBySlot().forEach(this::planSlot);
     restoredValues.forEach(this::restoreValues);
-    shareElementStamps();
+    RestoredElements.shareStamps(additions, reader);
     planDiscardedBlanks();
     planElementTombstones();
     planExistence();
@@ -306,16 +296,8 @@ public final class RevertPlanner {
         values.addAll(former.values());
         values.addAll(ties);
       }
-    } else if (!former.isEmpty() && own.size() == current.size()) {
-      // All adds of an element become one, with their latest event time if they have any.
-      Entry element = Collections.max(former.values());
-      additions.add(
-          former.values().stream()
-              .map(Entry::stamp)
-              .filter(Stamp::hasEventTime)
-              .max(Comparator.naturalOrder())
-              .map(element::withStamp)
-              .orElse(element));
+    } else {
+      additions.addAll(RestoredElements.selectAdds(former.values(), Slot.subtract(current, own)));
     }
   }
 
@@ -414,23 +396,6 @@ public final class RevertPlanner {
         removals.add(entry);
       }
     }
-  }
-
-  /**
-   * Each stamp needs a delta, so the elements of a set that have one event time share a stamp.
-   * Those without an event time all get their latest wall time.
-   */
-  private void shareElementStamps() {
-    Map<ElementGroup, Stamp> stamps = new HashMap<>();
-    for (Entry entry : Entries.filter(additions, each -> each.getKind() == EntryKey.ELEMENT)) {
-      stamps.merge(
-          ElementGroup.of(entry), entry.stamp(), BinaryOperator.maxBy(Comparator.naturalOrder()));
-    }
-    additions.replaceAll(
-        entry ->
-            entry.getKind() == EntryKey.ELEMENT
-                ? entry.withStamp(stamps.getOrDefault(ElementGroup.of(entry), entry.stamp()))
-                : entry);
   }
 
   /** A discarded blank refuses the messages that precede it, so it is undone like a value. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revert restores what a field has displayed beside a concurrent timed null. */
 final class RetractedRevertTest {
@@ -122,6 +123,57 @@ final class RetractedRevertTest {
     site.revert("job");
 
     assertThat(readValue(site, LAB)).isEqualTo(Value.of(24));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void restoresTheDisplayedElements(String name) {
+    Seeds.runEach(600, seed -> checkElements(FieldPath.parse(name), createRandom(seed)));
+  }
+
+  private static void checkElements(FieldPath path, Random random) {
+    var site = new HistoryReplica(0);
+    String name = path.toString();
+    boolean isLarge = random.nextInt(4) == 0;
+    int count = isLarge ? 60 : random.nextInt(1, 8);
+    for (int index = 0; index < count; index++) {
+      setClock(site, 2 * index);
+      Update.Builder update = builder().add(name, random.nextInt(count));
+      site.update(null, random.nextInt(3) == 0 ? update.eventTime(getTime(2 * index)) : update);
+    }
+    int day = 2 * random.nextInt(count) + 1;
+    var twin = new HistoryReplica(site.replica.copy());
+    retract(twin, day);
+    setClock(site, 200);
+    Update.Builder update = random.nextBoolean() ? builder().unset("lab") : builder().add(name, 0);
+    if (isLarge || random.nextBoolean()) {
+      retract(site, day);
+      update = builder().unset(random.nextBoolean() ? "lab" : name);
+    }
+
+    site.write("job", Mutation.of(update.build(), Protection.TYPES), site.replica.getContext());
+    site.revert("job");
+    retract(site, day);
+
+    assertThat(readValue(site, path)).isEqualTo(readValue(twin, path));
+    assertThat(site.revert("job").isChanged()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each restored wall time would need a delta",
+      withExceptions = AssertionError.class)
+  void nullAfterTheRevertOfManyAddsHidesTheEarlierElements() {
+    var site = new HistoryReplica(0);
+    for (int index = 0; index <= RestoredElements.MAX_WALL_TIME_COUNT; index++) {
+      setClock(site, 2 * index);
+      site.update(null, builder().add("lab", index));
+    }
+    site.update("job", builder().unset("lab"));
+    site.revert("job");
+    retract(site, 1);
+
+    assertThat(readValue(site, LAB).asList()).doesNotContain(Value.of(0));
   }
 
   private static Random createRandom(long seed) {
