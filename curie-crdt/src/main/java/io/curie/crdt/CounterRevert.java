@@ -422,6 +422,11 @@ final class CounterRevert {
         .filter(this::isCancelled)
         .filter(each -> areAllCancelled || !BaseTerms.of(each).spans().isEmpty())
         .forEach(removals::add);
+    for (Entry absorbed : RestoredAmount.selectAbsorbed(applyPlan(current))) {
+      if (!additions.removeIf(added -> added.compareTo(absorbed) == 0)) {
+        removals.add(absorbed);
+      }
+    }
     // What remains of restoreTimes must not keep the counter present.
     List<Entry> totals = Entries.filter(applyPlan(current), Entry::isTotal);
     if (totals.stream().allMatch(this::isRestoredTime)) {

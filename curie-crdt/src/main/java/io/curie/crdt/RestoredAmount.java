@@ -110,6 +110,40 @@ record RestoredAmount(Span span, long timeMillis, BigInteger amount, boolean isC
     return result;
   }
 
+  /** Returns the assignments of a {@code counter} that are absorbed by one that remains. */
+  static List<Entry> selectAbsorbed(List<Entry> counter) {
+    List<Entry> remaining = Entries.filter(counter, Counters::isProperAssignment);
+    List<Entry> absorbed = new ArrayList<>();
+    for (Entry assignment : List.copyOf(remaining)) {
+      if (remaining.stream().anyMatch(other -> isAbsorbed(assignment, other))) {
+        remaining.remove(assignment);
+        absorbed.add(assignment);
+      }
+    }
+    return absorbed;
+  }
+
+  /**
+   * Returns whether {@code assignment} has no number of its own, and all its increments that {@code
+   * other} lacks are cancelled. It would then list only a part of that value as a conflict.
+   */
+  private static boolean isAbsorbed(Entry assignment, Entry other) {
+    if (!Counters.hasTerms(assignment)
+        || !Counters.hasTerms(other)
+        || !hasRestoredTime(assignment)) {
+      return false;
+    }
+    BaseTerms terms = BaseTerms.of(assignment);
+    List<Span> otherSpans = BaseTerms.of(other).spans();
+    List<RestoredAmount> own =
+        terms.restoredAmounts().stream()
+            .filter(each -> !each.span.subtract(otherSpans).isEmpty())
+            .toList();
+    return terms.fallback() == null
+        && !own.isEmpty()
+        && own.stream().allMatch(RestoredAmount::isCancelled);
+  }
+
   private RestoredAmount addAmount(BigInteger difference) {
     BigInteger sum = amount.add(difference);
     return new RestoredAmount(span, timeMillis, sum, sum.signum() == 0);

@@ -29,11 +29,10 @@ final class RevertSeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the repetition removes a number from a conflict",
-      withExceptions = AssertionError.class)
   void repeatedRevertsOfTwoJobsAmidFormsChangeNoConflict() {
-    new ModelRun(new Cluster(6531), "form").checkTwoJobsAmidResets();
+    for (long seed : new long[] {6531, 6539, 7217}) {
+      new ModelRun(new Cluster(seed), "form").checkTwoJobsAmidResets();
+    }
   }
 
   @Test
