@@ -102,7 +102,9 @@ record Field(List<Entry> entries, int pathLength) {
         .forEach(entry -> latestByKind.put(getValueKind(entry), 0L));
     for (Entry entry : RestoredAmount.omitCancelledTimes(entries)) {
       if (!entry.isFloor()) {
-        latestByKind.merge(getValueKind(entry), entry.stamp().getTimeMillis(), Math::max);
+        long timeMillis =
+            Math.max(entry.stamp().getTimeMillis(), RestoredAmount.findLatestMillis(entry));
+        latestByKind.merge(getValueKind(entry), timeMillis, Math::max);
         ordersTypes |= entry.stamp().ordersTypes();
       }
     }

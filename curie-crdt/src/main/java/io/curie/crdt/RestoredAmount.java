@@ -158,12 +158,7 @@ record RestoredAmount(Span span, long timeMillis, BigInteger amount, boolean isC
     List<Entry> result = entries;
     for (Entry assignment : Entries.filter(entries, Counters::hasTerms)) {
       List<RestoredAmount> amounts = BaseTerms.of(assignment).restoredAmounts();
-      long remainingMillis =
-          amounts.stream()
-              .filter(each -> !each.isCancelled)
-              .mapToLong(RestoredAmount::timeMillis)
-              .max()
-              .orElse(0);
+      long remainingMillis = findLatestMillis(assignment);
       for (RestoredAmount cancelled : amounts) {
         if (cancelled.timeMillis > remainingMillis) {
           result = new ArrayList<>(result);
@@ -178,6 +173,17 @@ record RestoredAmount(Span span, long timeMillis, BigInteger amount, boolean isC
       }
     }
     return Subtraction.omitCancelledTotals(result);
+  }
+
+  /** Returns the latest time of the uncancelled amounts that {@code entry} restores, or 0. */
+  static long findLatestMillis(Entry entry) {
+    return !Counters.hasTerms(entry)
+        ? 0
+        : BaseTerms.of(entry).restoredAmounts().stream()
+            .filter(each -> !each.isCancelled)
+            .mapToLong(RestoredAmount::timeMillis)
+            .max()
+            .orElse(0);
   }
 
   private static boolean hasRestoredTime(Entry entry) {

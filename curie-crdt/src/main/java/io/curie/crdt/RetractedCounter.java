@@ -52,6 +52,7 @@ final class RetractedCounter {
       return Extent.NONE;
     }
     if (RestoredAmount.omitCancelledTimes(counter).stream().noneMatch(this::isLater)
+        && counter.stream().allMatch(each -> RestoredAmount.findLatestMillis(each) < timeMillis)
         && counter.stream().filter(IncrementTimes::hasTimes).noneMatch(this::isLater)) {
       return Extent.ALL;
     }

@@ -176,6 +176,21 @@ final class RetractedRevertTest {
     assertThat(readValue(site, LAB).asList()).doesNotContain(Value.of(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void restoresALaterIncrementThatADelayedMessageFollows(String name) {
+    var site = new HistoryReplica(0);
+    setClock(site, 3);
+    site.update(null, builder().increment(name, 1));
+    send(site.replica, 1, builder().increment(name, 100));
+    retract(site, 2);
+    site.update("job", builder().unset("lab"));
+
+    site.revert("job");
+
+    assertThat(readValue(site, FieldPath.parse(name))).isEqualTo(Value.of(1));
+  }
+
   private static Random createRandom(long seed) {
     return new Random(seed * 0x9E3779B97F4A7C15L);
   }
