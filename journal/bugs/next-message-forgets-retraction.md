@@ -5,5 +5,6 @@
 - **Cause:** The note discarded the `null`, and only visible registers retract.
 - **Fix:** `ResolutionMerge` leaves a blank visible if only edits have discarded it, and its field has an earlier value. The record is then the same as if the other site had got the note. A user's `discard` still suppresses it. The rule depends only on the stored entries, so all orders agree.
 - **Regression:** A tester of that fix found edits that followed the discard, had an earlier time, and were hidden: a backdated one with a context, and untimed ones after a `null` that was ahead of the clock. The read had guessed the order from actors and times. Now such a write adds a final discard (`TimedBlanks.finalizeDiscards`), and the guess is gone.
+- **Still open:** A `set` or `form` removes the blank instead of discarding it, so nothing retracts. No fix was tried.
 - **Cost:** After a final discard, which a revert's restored one is too, the `null` hides no concurrent value, as after a user's `discard`. A delta that is older than a discarded blank rewrites its whole record.
 - **Test:** `DiscardedBlankTest`.
