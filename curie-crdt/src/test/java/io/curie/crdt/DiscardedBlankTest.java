@@ -207,6 +207,24 @@ final class DiscardedBlankTest {
   }
 
   @Test
+  void retractedIncrementWithoutAnEventTimeStaysHiddenAfterAMessageAndARevert() {
+    var site = new HistoryReplica(east);
+    east.clockMillis = getTime(2).toEpochMilli() - 60_000;
+    site.update(null, builder().increment("lab", 100));
+    send(west, 2, builder().set("lab", null));
+    send(west, 3, builder().increment("lab", 1));
+    east.join(west);
+    east.clockMillis = getTime(5).toEpochMilli();
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.of(1));
+
+    send(east, 4, builder().increment("lab", 10));
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.of(11));
+    site.update("job", builder().unset("lab"));
+    site.revert("job");
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.of(11));
+  }
+
+  @Test
   void nullHidesARecentConcurrentEditWithoutAnEventTime() {
     east.write(Mutation.of(Type.SET.createEdit(1).build(), Protection.TYPES), null);
     west.clockMillis = east.clockMillis + 60_000;
