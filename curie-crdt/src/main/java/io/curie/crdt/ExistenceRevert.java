@@ -86,7 +86,7 @@ final class ExistenceRevert {
                 .noneMatch(entry -> isJobEntry(entry) && Existence.of(entry) != Existence.PRESENCE);
     for (Entry entry : Entries.filter(removed, each -> !isJobEntry(each))) {
       switch (Existence.of(entry)) {
-        case CREATION -> hadCreation = true;
+        case CREATION -> hadCreation |= step.role != Role.REVERT || !isRepeatedCreation(entry);
         case CONFIRMATION, FIELD_CONFIRMATION -> {
           hadCreation |= wasConfirmed;
           hadOtherEntry = true;
@@ -95,6 +95,19 @@ final class ExistenceRevert {
         case REVERT -> {}
       }
     }
+  }
+
+  /**
+   * Returns whether a rolled-back site has added {@code creation} when it repeated a batch of the
+   * job, and no foreign update has adopted it. The history has only the original write.
+   */
+  private boolean isRepeatedCreation(Entry creation) {
+    return history.findAuthor(creation) == null
+        && history.listSteps(Role.JOB).stream()
+            .filter(step -> step.hasAdded(Existence.CREATION))
+            .filter(step -> step.write.actor() == creation.getDot().actor())
+            .filter(step -> step.write.timeMillis() == creation.stamp().getTimeMillis())
+            .anyMatch(step -> !isAdoptedByAuthor.computeIfAbsent(step, this::isAdopted));
   }
 
   /** An entry of format version 4 has no existence entries, so its record counts as unmarked. */

@@ -149,6 +149,24 @@ final class RejoinedCounterTest {
   }
 
   @Test
+  void revertOfARepeatedCreationLeavesNoEmptyRecord() {
+    var site = new HistoryReplica(0);
+    var restored = new HistoryReplica(0);
+    restored.replica.sequences = VersionVector.EMPTY.with(restored.replica.actor, 77);
+    List.of(site, restored).forEach(each -> save(each, "A", builder().increment("count", 1)));
+    restored.revert("A");
+    List<RevertPlanner.StoredWrite> writes =
+        List.of(restored.listStoredWrites().getFirst(), site.listStoredWrites().getFirst());
+
+    RevertPlanner.Result plan =
+        RevertPlanner.planRevert(
+            "k", site.replica.record, writes, "A", site.replica.sequences, Map.of(), 1000);
+    site.write("A", plan.mutation());
+
+    assertThat(site.getFields()).isNull();
+  }
+
+  @Test
   void rejoinGivesTheResultOfAHeal() {
     Seeds.runEach(
         3000,
