@@ -249,7 +249,7 @@ final class RocksEngine implements Engine {
     try {
       writeBuffers(buffers);
     } catch (RocksDBException e) {
-      throw RocksErrors.translate("write a checkpoint", e);
+      throw RocksErrors.translate("write a checkpoint", e, database);
     } catch (IOException e) {
       throw new StoreException("cannot write a checkpoint", e);
     } catch (InterruptedException e) {
@@ -599,7 +599,7 @@ final class RocksEngine implements Engine {
             task.run();
             deliver(onSuccess);
           } catch (RocksDBException e) {
-            deliverFailure(RocksErrors.translate(operation, e));
+            deliverFailure(RocksErrors.translate(operation, e, database));
           } catch (StoreException e) {
             deliverFailure(e);
           } catch (IOException | InterruptedException | RuntimeException | Error e) {
@@ -677,7 +677,7 @@ final class RocksEngine implements Engine {
           return value == null ? get(table, keys.get(index)) : value;
         };
       } catch (RocksDBException e) {
-        throw RocksErrors.translate("read table=" + table, e);
+        throw RocksErrors.translate("read table=" + table, e, database);
       }
     }
 

@@ -3,8 +3,11 @@ package io.curie.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -30,6 +33,23 @@ final class RocksErrors {
     return status != null && status.getCode() == Status.Code.Corruption
         ? new StoreCorruptedException(message, cause)
         : new StoreException(message, cause);
+  }
+
+  /** Also names the table of a bad file, which a compaction's error tells only by that file. */
+  static StoreException translate(String operation, RocksDBException cause, RocksDB database) {
+    StoreException error = translate(operation, cause);
+    if (error.isBadBlock()) {
+      String message = String.valueOf(cause.getMessage());
+      for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
+        for (StoreTable table : StoreTable.values()) {
+          if (Arrays.equals(file.columnFamilyName(), RocksEngine.getFamilyName(table))
+              && message.contains(file.fileName())) {
+            error.attributeToTable(table);
+          }
+        }
+      }
+    }
+    return error;
   }
 
   static boolean isOutOfSpace(RocksDBException exception) {

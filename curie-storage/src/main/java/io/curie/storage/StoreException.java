@@ -24,9 +24,13 @@ public sealed class StoreException extends RuntimeException
     return partition;
   }
 
-  /** Returns the table whose row could not be read, or null if that is unknown. */
+  /** Returns the table whose row or file could not be read, or null if that is unknown. */
   public @Nullable StoreTable getTable() {
     return failedTable;
+  }
+
+  void attributeToTable(StoreTable table) {
+    failedTable = table;
   }
 
   /**
