@@ -7,5 +7,5 @@
 - **Rejected, and not built.** A site could withhold `purged` by itself until all others have acknowledged. It cannot tell a cut from a stall, so one site that is cut off would keep all others `purging`, which the manual and `ConnectedSitesTest` exclude.
   The erased record's frontier would be a narrower position, but a delete can leave no frontier, and history deltas are not in it.
 - **Cost.** One read barrier for each status request. Sites that the operator reaches, but that are cut off from each other, confirm no erasure in a partition with unreplicated writes. A caller of the API must send `after` itself.
-- **Not covered by a test.** The history that a site fetches after a catch-up is in no position.
+- **History in transit.** An independent tester of this fix found that the history which a site fetches after a catch-up is in no position, so a delayed reply brought erased values into the log. The leader now loads the keys of such a reply, and omits the erased ones' entries before it proposes the rest. `DelayedHistoryTest` failed without that.
 - **Tests.** `RecoveryTest.erasureStatusAwaitsAConcurrentWriteThatMayBeInTransit` and `PurgeScenarioTest.siteAwaitsNoWriteOfARetiredSite`. `delayedWriteReachesNoLogAfterAllSitesReportThePurge` keeps its faults and timing, but now asks twice, as the command does, and also checks the final purge.

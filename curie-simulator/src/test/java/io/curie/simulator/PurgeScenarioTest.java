@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Erasures in bulks, and writes to a record that is already purged. */
 final class PurgeScenarioTest {
-  private static final String MARKER = "q7Zr1xKw93Lm";
+  static final String MARKER = "q7Zr1xKw93Lm";
   private static final Request WRITE =
       new Request.UpdateRecord(TABLE, "erased", Update.builder().set("name", MARKER).build(), null);
 
@@ -240,14 +240,14 @@ final class PurgeScenarioTest {
     return isPurged(operator, key);
   }
 
-  private static boolean isPurged(SiteOperator operator, String key) {
+  static boolean isPurged(SiteOperator operator, String key) {
     return operator
         .execute("erasure.status", Map.of("table", TABLE, "key", key))
         .get("state")
         .equals(Value.of("purged"));
   }
 
-  private static boolean hasMarkerInLog(SimulatedNode node) {
+  static boolean hasMarkerInLog(SimulatedNode node) {
     MemoryDisk log = node.copyDisks().getFirst().log();
     return log.listFiles().stream()
         .anyMatch(file -> new String(log.readFile(file), ISO_8859_1).contains(MARKER));

@@ -16,6 +16,7 @@ import io.curie.partition.state.PartitionView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
+import io.curie.records.RecordStore;
 import io.curie.runtime.Address;
 import io.curie.runtime.Clock;
 import io.curie.runtime.work.WorkClass;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A leader's work on its partition's history: it fills the gaps, serves others', and expires. */
@@ -141,6 +143,7 @@ final class HistoryLeader {
               isGivenUp,
               streams.getLinks(),
               this::propose,
+              this::omitErasedItems,
               services.historyWindows(),
               this::poll);
       pullsByActor.put(gap.actor(), pull);
@@ -242,6 +245,23 @@ final class HistoryLeader {
                         readMicros));
               });
     }
+  }
+
+  private void omitErasedItems(
+      List<HistoryMessage.Item> items, Consumer<List<HistoryMessage.Item>> callback) {
+    int partition = group.getId();
+    RecordStore records = services.records();
+    records.load(
+        partition,
+        items.stream().map(HistoryMessage.Item::key).distinct().toList(),
+        () -> {
+          if (!isClosed) {
+            callback.accept(
+                items.stream()
+                    .filter(item -> !records.get(partition, item.key()).isErased())
+                    .toList());
+          }
+        });
   }
 
   private void propose(Command command, Runnable onApplied) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,12 @@ final class HistoryPull {
     void propose(Command command, Runnable onApplied);
   }
 
+  /** Omits the items of erased keys, whose values would otherwise reach the log after a purge. */
+  interface ItemFilter {
+    void omitErasedItems(
+        List<HistoryMessage.Item> items, Consumer<List<HistoryMessage.Item>> callback);
+  }
+
   private static final long FIRST_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(32).toNanos();
 
@@ -54,6 +61,7 @@ final class HistoryPull {
   private final boolean isGivenUp;
   private final List<PeerLink> links;
   private final Proposer proposer;
+  private final ItemFilter filter;
   private final HistoryWindows windows;
   private final Runnable onDue;
   private final Set<Integer> refusingSites = new HashSet<>();
@@ -98,6 +106,7 @@ final class HistoryPull {
       boolean isGivenUp,
       List<PeerLink> links,
       Proposer proposer,
+      ItemFilter filter,
       HistoryWindows windows,
       Runnable onDue) {
     this.windows = windows;
@@ -107,6 +116,7 @@ final class HistoryPull {
     this.gap = gap;
     this.isGivenUp = isGivenUp;
     this.proposer = proposer;
+    this.filter = filter;
     // The origin, which has no gap of its own, is asked first.
     this.links =
         links.stream()
@@ -291,8 +301,8 @@ final class HistoryPull {
             isGivenUp ? partialActor : null,
             getDay());
     // The end would overtake the items, whose background commands wait for credit.
-    proposeItems(
-        reply.items(), reply.next() == null ? () -> proposer.propose(end, onApplied) : onApplied);
+    Runnable onAdded = reply.next() == null ? () -> proposer.propose(end, onApplied) : onApplied;
+    filter.omitErasedItems(reply.items(), items -> proposeItems(items, onAdded));
   }
 
   private void proposeItems(List<HistoryMessage.Item> items, Runnable onApplied) {
