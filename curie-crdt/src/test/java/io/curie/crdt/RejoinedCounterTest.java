@@ -152,8 +152,9 @@ final class RejoinedCounterTest {
   void revertOfARepeatedCreationLeavesNoEmptyRecord() {
     var site = new HistoryReplica(0);
     var restored = new HistoryReplica(0);
+    site.replica.sequences = VersionVector.EMPTY.with(site.replica.actor, 10);
+    List.of(site, restored).forEach(each -> each.update("A", builder().increment("count", 1)));
     restored.replica.sequences = VersionVector.EMPTY.with(restored.replica.actor, 77);
-    List.of(site, restored).forEach(each -> save(each, "A", builder().increment("count", 1)));
     restored.revert("A");
     List<RevertPlanner.StoredWrite> writes =
         List.of(restored.listStoredWrites().getFirst(), site.listStoredWrites().getFirst());
