@@ -19,6 +19,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 - The simulator has no corrupt or unreadable store, so it does not cover the [quarantine rule](damaged-files.md).
 - No fixture of an earlier release holds a restore or a rejoin in progress, or a heal of more than two sites.
 - The simulator has no value files, so its disk images of earlier releases [missed a bug](bugs/old-row-read-as-escape.md) that halted upgraded nodes. No RocksDB fixture holds a record that a catch-up created.
+- `PendingAdmissionTest.pendingAdmissionMarksNoSiteRolledBack` no longer starts a tag spool, so its admission takes one step, and it survived the mutation `seal-after-admission`. The cause is not traced. `SealerTest` catches that mutation.
 - `ScrubDuringHealTest` also passes without the drain of [deferred joins](deferred-joins.md) before a scrub step.
 
 ## Limits with a fix left to try
