@@ -4,6 +4,7 @@
 - **Symptom:** A job wrote in one branch of a rolled-back site, and users deleted or corrected the same records in the other. After the rejoin, the job's revert restored the deleted record and the corrected result, and made a counter of 7 into 507.
 - **Cause:** A history entry keeps the dots that its site gave it, and both branches had used the same ones. So a write seemed to have observed each write of the other branch with a lower sequence.
 - **Fix:** The planner gets the fork of each diverged branch from `ForkPoints`. A write of such a branch goes by its salvage actor's dot, and has observed its original actor's dots only up to the fork. A rejoin without a rollback is planned as before.
-- **Remains:** The branches are told apart only if their branch histories reach the fork. Two salvaged branches of one incarnation are not told apart from each other; that was not reproduced.
+- **First attempt:** It took every write of another site for one that had observed the original branch. An independent tester showed that a diverged site has observed the new one, so the revert of its job lost former values, and still undid the other branch's edits. The dots of such a write cannot tell the branch. It now counts as having observed both, except for a write that had removed a value which it still found, and the later writes of that branch.
+- **Remains, by the code:** The branches are told apart only if their branch histories reach the fork. A third site's job counts as later than an edit of the other branch that removed nothing which the job found. Two salvaged branches of one incarnation are told apart only by that evidence too.
 - **Cost:** After a rejoin, each page of a revert reads the partition's branch histories.
-- **Test:** `RolledBackRevertTest`. Its two cases in which the job has the higher sequences failed without the fix.
+- **Test:** `RolledBackRevertTest`. Its two cases in which the job has the higher sequences failed without the fix, and that of the diverged site failed with the first attempt.

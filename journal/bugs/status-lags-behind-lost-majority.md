@@ -6,4 +6,4 @@
 - **Rejected:** A wait in the test, which an independent check found less strict. An exit code from the node's readiness would fail after each short pause, and before a first sync.
 - **Fix:** If a status lists all partitions but the node's catalog has expired, `StatusConfirmer` waits for a refresh. If that fails, or the node knows that the control majority is lost, `available_count` is `null`, and the state is not `healthy`.
 - **Cost:** Such a status can take up to 4 s longer.
-- **Test:** `ReadinessTest.statusOfAnUnreadyNodeDoesNotReportAllPartitions`, whose four cases failed without the fix.
+- **Test:** `ReadinessTest.statusWithAnExpiredCatalogDoesNotReportAllPartitions`, whose four cases failed without the fix.

@@ -137,7 +137,9 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
                 .toEntry(entry.copyPrefix(entry.pathLength()), rename(entry.stamp()))
                 .withOrdinal(entry.ordinal()));
       } else if (entry.getKind() == EntryKey.COUNTER) {
-        Entry source = Counters.isSubtraction(entry) ? renameParts(entry, entries) : entry;
+        // A resolution also has the floors of subtractions, which have no parts.
+        Entry source =
+            entry.isTotal() && Counters.isSubtraction(entry) ? renameParts(entry, entries) : entry;
         renamed.add(
             Counters.renameRun(source, rename(Counters.getRun(entry)), rename(entry.stamp())));
       } else if (entry.isRemoval()) {

@@ -61,6 +61,9 @@ final class JobHistory {
     /** See {@link RevertPlanner#planRevert}. */
     private final Map<Integer, Long> divergedBranches;
 
+    /** By the actor of a causal dot; see {@link JobHistory#findUnobservedBranches}. */
+    private Map<Integer, Long> firstUnobservedSequences = Map.of();
+
     private Step(StoredWrite stored, Role role, Map<Integer, Long> divergedBranches) {
       write = stored.write();
       presentActor = stored.dot().actor();
@@ -82,14 +85,26 @@ final class JobHistory {
 
     /** Unlike {@link RecordedWrite#hasObserved}, tells apart the branches of a rolled-back site. */
     boolean hasObserved(Dot dot) {
+      if (dot.sequence() >= firstUnobservedSequences.getOrDefault(dot.actor(), Long.MAX_VALUE)) {
+        return false;
+      }
       if (divergedBranches.containsKey(dot.actor())) {
-        boolean isSalvagedWithIt =
-            presentActor != write.actor() && Actor.isSameWriter(write.actor(), dot.actor());
-        return isSalvagedWithIt ? write.hasObserved(dot) : dot.isCoveredBy(write.sequences());
+        boolean isInOriginalBranch =
+            presentActor == write.actor() && Actor.isSameWriter(write.actor(), dot.actor());
+        return isInOriginalBranch ? dot.isCoveredBy(write.sequences()) : write.hasObserved(dot);
       }
       return write.hasObserved(dot)
           && (dot.actor() != write.actor()
               || dot.sequence() <= divergedBranches.getOrDefault(presentActor, Long.MAX_VALUE));
+    }
+
+    /** Returns whether another branch may have a write with the same written dot. */
+    private boolean isAfterFork() {
+      return divergedBranches.entrySet().stream()
+          .anyMatch(
+              branch ->
+                  Actor.isSameWriter(write.actor(), branch.getKey())
+                      && write.getWrittenDot().sequence() > branch.getValue());
     }
 
     boolean hasObserved(VersionVector dots) {
@@ -166,6 +181,7 @@ final class JobHistory {
         writes.reversed().stream()
             .map(stored -> new Step(stored, getRole(stored.write(), job), divergedBranches))
             .toList();
+    findUnobservedBranches(allSteps);
     // The oldest write of the job in each branch has observed the least of the other branches.
     Map<Integer, Step> firstJobSteps = new HashMap<>();
     allSteps.stream()
@@ -188,6 +204,36 @@ final class JobHistory {
     addRecreations();
     addUnexplainedEntries();
     findLostEntries();
+  }
+
+  /**
+   * The dots of a write of another site do not tell which branch of a rolled-back site it has
+   * observed. But if it still found a value, it had not observed that value's removal.
+   */
+  private void findUnobservedBranches(List<Step> allSteps) {
+    List<Step> jobSteps = allSteps.stream().filter(step -> step.role == Role.JOB).toList();
+    ListMultimap<EntryName, Dot> removalsByName = ArrayListMultimap.create();
+    for (Step step : allSteps) {
+      if (step.role == Role.FOREIGN && step.isAfterFork()) {
+        for (Slot slot : step.write.decodeEffect(remainingEntryCount).listSlots()) {
+          for (Entry entry : Entries.filter(slot.listRemoved(), each -> !each.isFloor())) {
+            remainingEntryCount--;
+            removalsByName.put(EntryName.of(entry), step.getCausalDot());
+          }
+        }
+      }
+    }
+    for (Step step : removalsByName.isEmpty() ? List.<Step>of() : jobSteps) {
+      Map<Integer, Long> sequences = new HashMap<>();
+      for (Slot slot : step.write.decodeEffect(remainingEntryCount).listSlots()) {
+        for (Entry entry : Entries.filter(slot.before(), each -> !each.isFloor())) {
+          for (Dot dot : removalsByName.get(EntryName.of(entry))) {
+            sequences.merge(dot.actor(), dot.sequence(), Math::min);
+          }
+        }
+      }
+      step.firstUnobservedSequences = sequences;
+    }
   }
 
   private static Role getRole(RecordedWrite write, String job) {

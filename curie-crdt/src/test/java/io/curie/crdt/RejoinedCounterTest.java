@@ -52,6 +52,8 @@ final class RejoinedCounterTest {
         "1A:increment 1B:increment cut 1-:increment merge 0A:revert 0B:revert",
         "1A:increment cut 1-:increment 0-:set merge 0B:unset 0A:revert 0B:revert",
         "1-:increment 1A:increment cut 1A:revert 0-:set 1-:increment merge 0B:unset 0B:revert",
+        // A resolution has a floor for each subtraction.
+        "cut 0-:increment 0A:increment 1-:set merge 0A:revert 0-:discard cut 1-:increment merge",
         // The number of a form includes each increment once.
         "1-:increment cut 1-:increment 0A:unset merge 0-:form 0A:revert",
         "1-:increment cut 1-:form merge 0A:unset 0A:revert",

@@ -178,6 +178,7 @@ final class RevertWorkload {
     String unfinishedRevert = null;
     for (String job : JOBS) {
       byte[] cursor = null;
+      boolean mustEndWithNotFound = false;
       do {
         int site = random.nextInt(cluster.getSiteCount());
         Response response = cluster.call(site, createRevert(job, cursor));
@@ -192,6 +193,10 @@ final class RevertWorkload {
           break;
         }
         cursor = page.cursor();
+        mustEndWithNotFound |= page.results().stream().anyMatch(RevertWorkload::mayHaveLostEdit);
+        if (cursor == null && mustEndWithNotFound) {
+          throw new Violation("revert", "job=" + job + " skipped a record, but ended with success");
+        }
       } while (cursor != null);
     }
     if (unfinishedRevert != null) {
@@ -214,14 +219,16 @@ final class RevertWorkload {
     return null;
   }
 
-  /**
-   * A record that lost history may have edited gets {@code not_found}. Its values are still checked
-   * unless the revert also ends with that error.
-   */
   private static boolean isUnfinished(RevertResult result, boolean hasWipedSite) {
-    Response.Failure failure = result.failure();
     return result.isChanged()
-        || (failure != null && !(hasWipedSite && failure.code() == ErrorCode.NOT_FOUND));
+        || (result.failure() != null && !(hasWipedSite && mayHaveLostEdit(result)));
+  }
+
+  private static boolean mayHaveLostEdit(RevertResult result) {
+    Response.Failure failure = result.failure();
+    return failure != null
+        && failure.code() == ErrorCode.NOT_FOUND
+        && failure.message().endsWith("is lost, and may have had a later edit of it");
   }
 
   /** Includes the increment of the creation. A wipe may lose the site's own increments. */

@@ -41,7 +41,7 @@ final class ReadinessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 250, 500, 750})
-  void statusOfAnUnreadyNodeDoesNotReportAllPartitions(int delayMillis) {
+  void statusWithAnExpiredCatalogDoesNotReportAllPartitions(int delayMillis) {
     var script = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
     var operator = new SiteOperator(script, 0);
     SimulatedNode survivor = operator.getNode(operator.getStatus("coordinator").asLong());

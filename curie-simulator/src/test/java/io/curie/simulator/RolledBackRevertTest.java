@@ -10,6 +10,8 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,60 +22,99 @@ final class RolledBackRevertTest extends HistoryScenario {
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void revertKeepsTheEditsOfTheOtherBranch(boolean isJobSalvaged, boolean hasJobHigherSequences) {
-    startSites(2);
+    startSitesWithRecords(2);
+    var image = sites.cluster.copySite(1);
+    writeBranch(1, !isJobSalvaged, isJobSalvaged != hasJobHigherSequences);
+    sites.awaitConvergence();
+    sites.isolate(1);
+    sites.cluster.restoreSite(1, image);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    writeBranch(1, isJobSalvaged, isJobSalvaged == hasJobHigherSequences);
+
+    rejoinSites(1);
+
+    checkRevert();
+  }
+
+  /** Site 2 lacks the lost branch, so it merges with the new one. */
+  @Test
+  void revertOfAJobInADivergedSiteKeepsTheEditsOfTheLostBranch() {
+    startSitesWithRecords(3);
+    sites.isolate(2);
+    var image = sites.cluster.copySite(1);
+    writeBranch(1, /* isJob= */ false, /* hasHigherSequences= */ false);
+    sites.runSeconds(5);
+    sites.cluster.restoreSite(1, image);
+    sites.heal();
+    sites.isolate(0);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    writeBranch(2, /* isJob= */ true, /* hasHigherSequences= */ true);
+
+    rejoinSites(1, 2);
+
+    checkRevert();
+  }
+
+  private void startSitesWithRecords(int siteCount) {
+    startSites(siteCount);
     for (String key : KEYS) {
       write(0, key, null, createFields().set("result", "positive").increment("count", 500));
     }
     write(0, "same-branch", null, createFields());
     sites.awaitConvergence();
-    var image = sites.cluster.copySite(1);
-    writeBranch(!isJobSalvaged, isJobSalvaged != hasJobHigherSequences);
-    sites.awaitConvergence();
-    sites.isolate(1);
-    sites.cluster.restoreSite(1, image);
-    assertThat(sites.cluster.startNodes()).isTrue();
-    writeBranch(isJobSalvaged, isJobSalvaged == hasJobHigherSequences);
+  }
+
+  private void rejoinSites(int... indexes) {
+    sites.runSeconds(5);
     var backups = new Backups(sites.cluster, new AdminCalls(sites.cluster));
-    Backups.Salvage salvage = backups.createSalvage(1);
-    sites.cluster.wipeSite(1);
+    List<Backups.Salvage> salvages =
+        IntStream.of(indexes).mapToObj(backups::createSalvage).toList();
+    IntStream.of(indexes).forEach(sites.cluster::wipeSite);
     sites.heal();
     assertThat(sites.cluster.startNodes()).isTrue();
-    backups.rejoin(1, salvage);
+    for (int index = 0; index < indexes.length; index++) {
+      backups.rejoin(indexes[index], salvages.get(index));
+    }
     sites.awaitConvergence();
-    KEYS.forEach(key -> awaitHistory(0, key));
+  }
 
+  private void checkRevert() {
+    KEYS.forEach(key -> awaitHistory(0, key));
     assertThat(revert(0, false)).allMatch(result -> result.failure() == null);
 
+    assertFields("same-branch", Map.of("status", "open", "result", "observed"));
     assertThat(sites.call(0, new Request.Get(TABLE, "deleted", null)))
         .isNotInstanceOf(Response.Found.class);
     assertFields("unset", Map.of("status", "open", "count", 500));
     assertFields("corrected", Map.of("status", "open", "count", 500, "result", "negative"));
     assertFields("counter", Map.of("status", "open", "count", 7, "result", "positive"));
-    assertFields("same-branch", Map.of("status", "open", "result", "observed"));
   }
 
   private static Update.Builder createFields() {
     return Update.builder().set("status", "open");
   }
 
-  private void writeBranch(boolean isJob, boolean hasHigherSequences) {
+  private void writeBranch(int site, boolean isJob, boolean hasHigherSequences) {
     for (int index = 0; index < (hasHigherSequences ? 80 : 0); index++) {
       write(1, "other-" + index, null, createFields());
     }
-    String job = isJob ? JOB : null;
-    var delete = new Request.DeleteRecord(TABLE, "deleted", null, null);
-    assertThat(sites.call(1, new Attribution(null, job).applyTo(delete)))
-        .isInstanceOf(Response.Written.class);
     if (isJob) {
       write(1, "same-branch", null, Update.builder().set("result", "observed"));
+    }
+    sites.runSeconds(5);
+    String job = isJob ? JOB : null;
+    var delete = new Request.DeleteRecord(TABLE, "deleted", null, null);
+    assertThat(sites.call(site, new Attribution(null, job).applyTo(delete)))
+        .isInstanceOf(Response.Written.class);
+    if (isJob) {
       for (String key : List.of("unset", "corrected", "same-branch")) {
-        write(1, key, job, Update.builder().set("result", "recoded"));
+        write(site, key, job, Update.builder().set("result", "recoded"));
       }
-      write(1, "counter", job, Update.builder().unset("count"));
+      write(site, "counter", job, Update.builder().unset("count"));
     } else {
-      write(1, "unset", job, Update.builder().unset("result"));
-      write(1, "corrected", job, Update.builder().set("result", "negative"));
-      write(1, "counter", job, Update.builder().set("count", 7));
+      write(site, "unset", job, Update.builder().unset("result"));
+      write(site, "corrected", job, Update.builder().set("result", "negative"));
+      write(site, "counter", job, Update.builder().set("count", 7));
     }
   }
 
