@@ -1,9 +1,9 @@
-# Each retried opening occupied a snapshot until its lease ended
+# Each retried opening occupies a snapshot until its lease ends
 
 - **Found by** an independent tester who read the clients.
-- **Symptom:** After eight lost responses, the ninth attempt got `overloaded`.
-- **Cause:** An opening had no idempotency key, and drew a new id for its pin.
-- **Fix:** The clients and the command send a key. The coordinator gives each attempt with the same key, lease and versions the pin and the `as_of` of the first. A failed attempt removes the pin only if no other one may have returned it.
-- **Rejected, without code:** Deriving the pin's id from the key. A retry reads `as_of` after the first attempt's pin, so it would claim writes that the snapshot lacks.
-- **Cost:** The keys are in the coordinator's memory. If it changes between two attempts, the first pin stays until its lease ends, even if that attempt fails. The Java client's opening needs a node of 0.3.1.
-- **Tests:** `test_lost_responses_of_one_opening_occupy_one_snapshot`, `RepeatedOpeningTest`, `SnapshotLeasesTest`.
+- **Symptom:** After eight lost responses, the ninth attempt gets `overloaded`.
+- **Cause:** An opening has no idempotency key, and draws a new id for its pin.
+- **Status:** Open. No answer is wrong, and the lease frees the snapshots.
+- **Rejected, without code:** Deriving the pin's id from a key. A retry reads `as_of` after the first attempt's pin, so it would claim writes that the snapshot lacks, and a late failure of the first attempt would remove the pin of the second. The pin would have to store `as_of` and its attempt.
+- **Test:** `test_lost_responses_of_one_opening_occupy_one_snapshot`, which is expected to fail.
+- **Tried and undone:** The coordinator shared one pin among the attempts with one idempotency key. A tester showed that two tokens with equal keys then shared a snapshot, which lacked an acknowledged write, and that a site of 0.3.0 refused the Java client's keyed opening. Both are worse than an occupied snapshot. Another attempt needs the credential in the key's scope, and a fallback for older sites.

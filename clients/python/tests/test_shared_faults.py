@@ -238,6 +238,9 @@ def test_read_has_no_unknown_outcome(sites, driver, faults, expected):
     sites.run_operation(driver, "get", table, faults, expected, is_advertised=False)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=curie.CurieError, reason="each attempt opens a snapshot"
+)
 def test_lost_responses_of_one_opening_occupy_one_snapshot(sites):
     ports = [urllib.parse.urlsplit(url).port for url in sites.urls]
     faults = [Fault.LOSE_RESPONSE] * 8 + [Fault.NONE]

@@ -1,6 +1,5 @@
 """The state of one site at one instant."""
 
-import uuid
 from contextlib import suppress
 
 from .dispatcher import Call, Dispatcher
@@ -13,7 +12,6 @@ class Snapshot:
 
     def __init__(self, dispatcher: Dispatcher, lease_seconds: int) -> None:
         call = Call("POST", "/v1/snapshots", {"lease_s": lease_seconds})
-        call.headers = {"Idempotency-Key": uuid.uuid4().hex}
         response = dispatcher.execute(call)
         self.token: str = response["snapshot"]
         # For each other site, the time up to which its writes are included.

@@ -181,13 +181,13 @@ public final class CurieClient implements AutoCloseable {
       throw new IllegalStateException("client is closed");
     }
     Request operation = request.unwrap();
-    boolean takesKeyWrapper =
+    boolean isDefinition =
         Request.Keyed.acceptsRequest(operation) && !(operation instanceof Request.Admin);
     boolean hasCallerKey =
         (request instanceof Request.After after ? after.request() : request)
             instanceof Request.Keyed;
     boolean needsKey =
-        (takesKeyWrapper && !hasCallerKey)
+        (isDefinition && !hasCallerKey)
             || (operation instanceof Request.Write write && write.idempotencyKey() == null);
     long waitNanos =
         operation instanceof Request.ReadChanges changes

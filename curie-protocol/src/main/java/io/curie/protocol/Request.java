@@ -108,8 +108,8 @@ public sealed interface Request
   }
 
   /**
-   * Gives an idempotency key to a snapshot's opening or a change of a table, index, token or node,
-   * so that its attempts apply once within a site. Other administrative operations ignore the key.
+   * Gives an idempotency key to a change of a table, index, token or node, so that its attempts
+   * apply once within a site. Other administrative operations ignore the key.
    */
   @Tag(22)
   record Keyed(String idempotencyKey, Request request) implements Request {
@@ -117,7 +117,7 @@ public sealed interface Request
       Limits.checkIdempotencyKey(idempotencyKey);
       if (!acceptsRequest(request)) {
         throw CurieException.invalidRequest(
-            "keyed needs a definition or an administrative operation, or an opening of a snapshot");
+            "keyed needs a definition or an administrative operation");
       }
     }
 
@@ -125,7 +125,6 @@ public sealed interface Request
       return request instanceof PutTable
           || request instanceof PutIndex
           || request instanceof DropIndex
-          || request instanceof SnapshotRequest.Open
           || request instanceof Admin;
     }
 

@@ -177,8 +177,7 @@ final class RequestDispatcher {
         case Request.Admin admin -> executeAdmin(admin, callback);
         case AttributedWrite write -> startOperation(write.request(), origin, callback);
         case Request.Keyed keyed -> dispatchKeyed(keyed, origin, callback);
-        case SnapshotRequest.Open open ->
-            snapshots.openSnapshot(open, /* keyedRequest= */ null, callback);
+        case SnapshotRequest.Open open -> snapshots.openSnapshot(open, callback);
         case SnapshotRequest.Close close -> snapshots.closeSnapshot(close, callback);
         case SnapshotRequest.Read read ->
             new RequestDispatcher(
@@ -196,10 +195,6 @@ final class RequestDispatcher {
       Request.Keyed keyed, ClientRequest origin, Consumer<Response> callback) {
     if (keyed.request() instanceof Request.Admin admin && !admin.changesCatalog()) {
       executeAdmin(admin, callback);
-      return;
-    }
-    if (keyed.request() instanceof SnapshotRequest.Open open) {
-      snapshots.openSnapshot(open, origin.request(), callback);
       return;
     }
     CatalogWriter writer = createWriter(keyed, origin);

@@ -58,7 +58,7 @@ public record ApiRequest(
   }
 
   public static ApiRequest openSnapshot(int leaseSeconds) {
-    return createWrite("POST", SNAPSHOTS, Json.createObject().put("lease_s", leaseSeconds));
+    return create("POST", SNAPSHOTS, Json.createObject().put("lease_s", leaseSeconds));
   }
 
   public static ApiRequest closeSnapshot(String snapshot) {

@@ -16,12 +16,6 @@ public record SnapshotId(@Fixed long pinId, long epoch) {
   /** The argument of the operations on a snapshot's pin. */
   public static final String PIN_ID = "pin_id";
 
-  /** A hash that the attempts of one opening share. They all get the pin of the first. */
-  public static final String REQUEST_HASH = "request_hash";
-
-  /** Accompanies {@link #PIN_ID} in the arguments and the result of an opening's attempt. */
-  public static final String AS_OF_MILLIS = "as_of_millis";
-
   private static final int LEASE_BIT_COUNT = 12;
 
   public static SnapshotId of(Pin pin) {

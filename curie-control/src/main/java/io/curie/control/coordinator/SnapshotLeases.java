@@ -12,35 +12,19 @@ import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's part in snapshots. A new coordinator starts the listed leases again. */
 final class SnapshotLeases {
   private static final int MAX_SNAPSHOT_COUNT = 8;
-  private static final int MAX_ATTEMPT_COUNT = 100;
 
   private final Clock clock;
   private final Map<Long, Lease> leases = new LinkedHashMap<>();
 
-  /** By the hash of the request. A new coordinator has none, so a retry then gets another pin. */
-  private final Map<String, Opening> openings = new HashMap<>();
-
   private record Lease(long startNanos, long lastUseNanos) {}
-
-  /**
-   * The attempts that share a pin.
-   *
-   * @param result the first attempt's arguments; a later {@code as_of} could follow the pin
-   * @param attemptIds the pin ids that the attempts proposed, without those that have failed; empty
-   *     if there have been too many
-   */
-  private record Opening(long pinId, Value result, Set<Long> attemptIds) {}
 
   SnapshotLeases(Clock clock, @Nullable Epoch current) {
     this.clock = clock;
@@ -54,76 +38,25 @@ final class SnapshotLeases {
 
   Value execute(AdminOperation operation, AdminArguments arguments) {
     long pinId = arguments.getLong(SnapshotId.PIN_ID, 1, Long.MAX_VALUE);
-    String requestHash =
-        arguments.contains(SnapshotId.REQUEST_HASH)
-            ? arguments.getString(SnapshotId.REQUEST_HASH)
-            : null;
+    long nowNanos = clock.getMonotonicNanos();
     removeExpiredLeases();
     switch (operation) {
       case SNAPSHOT_PIN -> {
-        if (requestHash != null) {
-          return addAttempt(requestHash, pinId, Value.from(arguments.getMembers()));
+        if (leases.size() >= MAX_SNAPSHOT_COUNT && !leases.containsKey(pinId)) {
+          throw new CurieException(
+              ErrorCode.OVERLOADED,
+              "the site has "
+                  + MAX_SNAPSHOT_COUNT
+                  + " open snapshots; close one, or wait for a lease to end");
         }
-        startLease(pinId);
+        leases.putIfAbsent(pinId, new Lease(nowNanos, nowNanos));
       }
-      case SNAPSHOT_RENEW -> renewLease(pinId);
-      case SNAPSHOT_UNPIN -> {
-        if (requestHash == null) {
-          leases.remove(pinId);
-        } else {
-          removeAttempt(requestHash, pinId);
-        }
-      }
+      case SNAPSHOT_RENEW ->
+          leases.computeIfPresent(pinId, (_, lease) -> new Lease(lease.startNanos(), nowNanos));
+      case SNAPSHOT_UNPIN -> leases.remove(pinId);
       default -> throw new IllegalArgumentException("another service has operation=" + operation);
     }
     return Value.from(Map.of());
-  }
-
-  private void startLease(long pinId) {
-    if (leases.size() >= MAX_SNAPSHOT_COUNT && !leases.containsKey(pinId)) {
-      throw new CurieException(
-          ErrorCode.OVERLOADED,
-          "the site has "
-              + MAX_SNAPSHOT_COUNT
-              + " open snapshots; close one, or wait for a lease to end");
-    }
-    long nowNanos = clock.getMonotonicNanos();
-    leases.putIfAbsent(pinId, new Lease(nowNanos, nowNanos));
-  }
-
-  private void renewLease(long pinId) {
-    leases.computeIfPresent(
-        pinId, (_, lease) -> new Lease(lease.startNanos(), clock.getMonotonicNanos()));
-  }
-
-  /** Returns the arguments of the attempt whose pin the attempt {@code pinId} must use. */
-  private Value addAttempt(String requestHash, long pinId, Value arguments) {
-    Opening opening = openings.get(requestHash);
-    if (opening == null) {
-      // The attempts that a former coordinator gave this pin are unknown.
-      if (!leases.containsKey(pinId)) {
-        startLease(pinId);
-        openings.put(requestHash, new Opening(pinId, arguments, new HashSet<>(Set.of(pinId))));
-      }
-      return arguments;
-    }
-    if (opening.attemptIds().size() == MAX_ATTEMPT_COUNT) {
-      opening.attemptIds().clear();
-    } else if (!opening.attemptIds().isEmpty()) {
-      opening.attemptIds().add(pinId);
-    }
-    renewLease(opening.pinId());
-    return opening.result();
-  }
-
-  /** Keeps the pin while another attempt may return it to the client. */
-  private void removeAttempt(String requestHash, long attemptId) {
-    Opening opening = openings.get(requestHash);
-    if (opening != null
-        && opening.attemptIds().remove(attemptId)
-        && opening.attemptIds().isEmpty()) {
-      leases.remove(opening.pinId());
-    }
   }
 
   /**
@@ -146,7 +79,6 @@ final class SnapshotLeases {
 
   private void removeExpiredLeases() {
     leases.entrySet().removeIf(entry -> hasExpired(entry.getKey(), entry.getValue()));
-    openings.values().removeIf(opening -> !leases.containsKey(opening.pinId()));
   }
 
   private boolean hasExpired(long pinId, Lease lease) {

@@ -1,6 +1,5 @@
 package io.curie.shard.query;
 
-import com.google.common.hash.Hashing;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.Pin;
@@ -78,21 +77,8 @@ public final class SnapshotService {
     this.controlHandler = controlHandler;
   }
 
-  /**
-   * Opens a snapshot, or returns the open one of an equal {@code keyedRequest}.
-   *
-   * @param keyedRequest null without an idempotency key; else {@code request} with that key and its
-   *     versions, because a snapshot may lack other versions
-   */
-  public void openSnapshot(
-      SnapshotRequest.Open request, @Nullable Request keyedRequest, Consumer<Response> callback) {
-    String requestHash = null;
-    if (keyedRequest != null) {
-      var input = new ByteWriter();
-      keyedRequest.encode(input);
-      requestHash = Hashing.sha256().hashBytes(input.toByteArray()).toString();
-    }
-    new Opening(request.leaseSeconds(), requestHash, callback).pollEpoch();
+  public void openSnapshot(SnapshotRequest.Open request, Consumer<Response> callback) {
+    new Opening(request.leaseSeconds(), callback).pollEpoch();
   }
 
   public void closeSnapshot(SnapshotRequest.Close request, Consumer<Response> callback) {
@@ -167,38 +153,26 @@ public final class SnapshotService {
   }
 
   private void callCoordinator(AdminOperation operation, long pinId, Consumer<Response> callback) {
-    callCoordinator(operation, Map.of(SnapshotId.PIN_ID, pinId), callback);
-  }
-
-  private void callCoordinator(
-      AdminOperation operation, Map<String, ?> arguments, Consumer<Response> callback) {
-    controlHandler.accept(new Request.Admin(operation, Value.from(arguments)), callback);
+    controlHandler.accept(
+        new Request.Admin(operation, Value.from(Map.of(SnapshotId.PIN_ID, pinId))), callback);
   }
 
   private final class Opening {
     final int leaseSeconds;
     final Consumer<Response> callback;
-    final Map<String, Object> arguments = new HashMap<>();
+    final long pinId;
     final long deadlineNanos = siteClient.getDeadlineNanos(OPEN_TIMEOUT);
 
-    /** The coordinator replaces it and {@link #asOfMillis} by those of an earlier attempt. */
-    long pinId;
-
     /** Of an epoch from before the request, and so not after the pinned one. */
-    List<Long> asOfMillis = epochs.getAsOfMillis();
+    final List<Long> asOfMillis = epochs.getAsOfMillis();
 
     long nextPinNanos = siteClient.getDeadlineNanos(Duration.ZERO);
     @Nullable Failure refusal;
 
-    Opening(int leaseSeconds, @Nullable String requestHash, Consumer<Response> callback) {
+    Opening(int leaseSeconds, Consumer<Response> callback) {
       this.leaseSeconds = leaseSeconds;
       this.callback = callback;
       pinId = SnapshotId.createPinId(siteClient.environment().random(), leaseSeconds);
-      arguments.put(SnapshotId.PIN_ID, pinId);
-      if (requestHash != null) {
-        arguments.put(SnapshotId.REQUEST_HASH, requestHash);
-        arguments.put(SnapshotId.AS_OF_MILLIS, asOfMillis);
-      }
     }
 
     void pollEpoch() {
@@ -224,24 +198,13 @@ public final class SnapshotService {
         nextPinNanos = deadlineNanos;
         callCoordinator(
             AdminOperation.SNAPSHOT_PIN,
-            arguments,
+            pinId,
             response -> {
               nextPinNanos = siteClient.getDeadlineNanos(PIN_INTERVAL);
               if (response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED) {
                 refusal = failure;
-              } else if (response instanceof Response.Admin admin) {
-                adoptPin(admin.result().asMap());
               }
             });
-      }
-    }
-
-    void adoptPin(Map<String, Value> result) {
-      Value id = result.get(SnapshotId.PIN_ID);
-      Value times = result.get(SnapshotId.AS_OF_MILLIS);
-      if (id != null && times != null) {
-        pinId = id.asLong();
-        asOfMillis = times.asList().stream().map(Value::asLong).toList();
       }
     }
 
@@ -258,19 +221,11 @@ public final class SnapshotService {
           ReplicaRequest.CheckSnapshot::new,
           _ -> null,
           () -> callback.accept(info),
-          failure -> {
-            if (failure.code() == ErrorCode.SNAPSHOT_EXPIRED) {
-              // No attempt can use this pin, so the next one must get another.
-              callCoordinator(AdminOperation.SNAPSHOT_UNPIN, snapshot.id().pinId(), _ -> {});
-              callback.accept(NOT_KEPT);
-            } else {
-              fail(failure);
-            }
-          });
+          failure -> fail(failure.code() == ErrorCode.SNAPSHOT_EXPIRED ? NOT_KEPT : failure));
     }
 
     void fail(Failure failure) {
-      callCoordinator(AdminOperation.SNAPSHOT_UNPIN, arguments, _ -> {});
+      callCoordinator(AdminOperation.SNAPSHOT_UNPIN, pinId, _ -> {});
       callback.accept(failure);
     }
   }
