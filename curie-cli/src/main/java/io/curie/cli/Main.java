@@ -126,7 +126,8 @@ public final class Main {
 
   /** A field's name may start with a space, so "a, b" would name another field than b. */
   private static void checkSeparators(CommandLine command, ArgSpec argument, String name) {
-    if (!argument.splitRegex().isEmpty()
+    // An import's separator leaves a comma before a space in the title.
+    if (argument.splitRegex().equals(",")
         && argument.originalStringValues().stream().anyMatch(PADDED_COMMA.asPredicate())) {
       throw new CommandLine.ParameterException(
           command,

@@ -12,10 +12,13 @@ import java.util.List;
 record CommandResult(int exitCode, String output, String errors) {
   /** Runs {@code commandLine}, whose arguments are separated by single spaces. */
   static CommandResult execute(String commandLine) {
+    return executeArguments(commandLine.split(" "));
+  }
+
+  static CommandResult executeArguments(String... arguments) {
     var output = new StringWriter();
     var errors = new StringWriter();
-    int exitCode =
-        Main.execute(new PrintWriter(output), new PrintWriter(errors), commandLine.split(" "));
+    int exitCode = Main.execute(new PrintWriter(output), new PrintWriter(errors), arguments);
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 

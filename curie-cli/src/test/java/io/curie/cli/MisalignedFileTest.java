@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.FieldPath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,27 @@ final class MisalignedFileTest extends TransferFixture {
         .assertFailure(2, "stray quote");
 
     assertThat(readTable(name)).containsOnlyKeys("c1");
+  }
+
+  @Test
+  void titleWithACommaCanBeSkipped() throws IOException {
+    createTable("comma");
+    Path file =
+        Files.writeString(directory.resolve("comma.csv"), "id,\"Name, first\",ward\nc1,Ada,A\n");
+
+    CommandResult.executeArguments(
+            "import",
+            "comma",
+            file.toString(),
+            "--key",
+            "id",
+            "--skip",
+            "Name, first",
+            "-d",
+            directory.toString())
+        .assertSuccess();
+
+    assertThat(readRecord("comma", "c1").fields()).containsOnlyKeys(FieldPath.of("ward"));
   }
 
   @Test
