@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.client.Table;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +123,28 @@ final class DamagedExportTest extends TransferFixture {
     execute("import normalized " + file + " -t caseStatus=string").assertSuccess();
 
     assertThat(readTable("normalized")).isEqualTo(expected);
+  }
+
+  @Test
+  void cellThatWasExportedEmptyHasLostNoMarker() throws IOException {
+    Table table = createTable("extra");
+    for (String key : List.of("a", "b", "c")) {
+      table.update(key, Update.builder().set("age", 30).build());
+    }
+    table.update("edited", Update.builder().set("age", "NA").set("status", "open").build());
+    table.update("cleared", Update.builder().set("age", "None").set("status", "x").build());
+    Path file = directory.resolve("extra.csv");
+    execute("export extra " + file).assertSuccess();
+    replaceInFile(file, "\"open\"", "closed");
+    replaceInFile(file, "\"x\"", "x");
+    replaceInFile(file, "\"\"age\"\":\"\"None\"\"", "");
+
+    execute("import extra " + file + " --missing NA").assertSuccess();
+
+    assertThat(readRecord("extra", "edited").fields())
+        .containsEntry(FieldPath.of("age"), List.of(TypedValue.plain(Value.of("NA"))))
+        .containsEntry(FieldPath.of("status"), List.of(TypedValue.plain(Value.of("closed"))));
+    assertThat(readRecord("extra", "cleared").fields()).containsOnlyKeys(FieldPath.of("status"));
   }
 
   @Test

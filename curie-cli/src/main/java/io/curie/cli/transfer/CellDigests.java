@@ -42,6 +42,7 @@ final class CellDigests {
   private static final HashFunction UNKEYED_HASH = Hashing.sipHash24();
   private static final String CONFLICT_TRAIT = "conflict";
   private static final String EXTRA_TRAIT = "extra";
+  private static final String EMPTY_CELL_TRAIT = "empty-cell";
   private static final String HIDDEN_TRAIT = "hidden";
   private static final String UNKNOWN_HIDDEN_TRAIT = "unknown-hidden";
   private static final String READ_ONLY_TRAIT = "read-only";
@@ -89,6 +90,11 @@ final class CellDigests {
     /** Returns whether the field had no column, so that only {@code _extra} held it. */
     boolean wasExtraField(FieldPath path) {
       return hasTrait(path, EXTRA_TRAIT);
+    }
+
+    /** Returns whether only {@code _extra} held the field, because its column had another type. */
+    boolean wasCellEmpty(FieldPath path) {
+      return hasTrait(path, EMPTY_CELL_TRAIT);
     }
 
     /** Is always false in JSON Lines. */
@@ -157,6 +163,8 @@ final class CellDigests {
               if (layout != null) {
                 if (!layout.hasColumn(path)) {
                   digests.add(digestTrait(hash, path, EXTRA_TRAIT));
+                } else if (layout.leavesCellEmpty(path, values)) {
+                  digests.add(digestTrait(hash, path, EMPTY_CELL_TRAIT));
                 }
                 digests.add(digestValues(hash, path, values));
                 SpreadsheetConversions.listTraits(EditedCells.formatText(values.getFirst()))

@@ -57,6 +57,12 @@ final class CsvLayout {
     return types.containsKey(path);
   }
 
+  /** Returns whether {@code path} has a column whose type cannot hold {@code values}. */
+  boolean leavesCellEmpty(FieldPath path, List<TypedValue> values) {
+    String type = types.get(path);
+    return type != null && !ColumnType.getName(values.getFirst()).equals(type);
+  }
+
   /** Starts with a byte order mark, without which Excel assumes a legacy encoding. */
   String formatHeader() {
     List<String> titles = new ArrayList<>(List.of(RecordJson.KEY));

@@ -237,7 +237,10 @@ final class EditedCells {
         exported == null
             ? trait -> export.hasTrait(path, trait)
             : SpreadsheetConversions.listTraits(exported)::contains;
-    if (text.isEmpty() && row.isResaved() && hasTrait.test(SpreadsheetConversions.MISSING_TRAIT)) {
+    if (text.isEmpty()
+        && row.isResaved()
+        && hasTrait.test(SpreadsheetConversions.MISSING_TRAIT)
+        && !export.wasCellEmpty(path)) {
       return true;
     }
     // Parsing sorts a set and strips padding, which an encoding does not.
