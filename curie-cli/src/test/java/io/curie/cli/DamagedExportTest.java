@@ -148,6 +148,23 @@ final class DamagedExportTest extends TransferFixture {
   }
 
   @Test
+  void stringReplacesANumberInAStringColumn() throws IOException {
+    Table table = createTable("mixed");
+    table.update("a", Update.builder().set("zip", "02134").build());
+    table.update("b", Update.builder().set("zip", "10001").build());
+    table.update("c", Update.builder().set("zip", 90210).build());
+    Path file = directory.resolve("mixed.csv");
+    execute("export mixed " + file).assertSuccess();
+    replaceInFile(file, "(?m)^\"c\",(\"\")?,", "c,90211,");
+    replaceInFile(file, "\"\"zip\"\":90210", "");
+
+    execute("import mixed " + file).assertSuccess();
+
+    assertThat(readRecord("mixed", "c").fields())
+        .containsEntry(FieldPath.of("zip"), List.of(TypedValue.plain(Value.of("90211"))));
+  }
+
+  @Test
   void renamedColumnIsChecked() throws IOException {
     createTable("renamed").update("k", Update.builder().set("zip", "02134").build());
     Path file = directory.resolve("renamed.csv");

@@ -148,7 +148,8 @@ final class EditedCells {
       List<TypedValue> stored,
       CellDigests.Matcher export) {
     if (!(cell.value() instanceof Value.StringValue(String text))
-        || row.unconvertedFields().containsKey(path)) {
+        || row.unconvertedFields().containsKey(path)
+        || export.wasCellEmpty(path)) {
       return;
     }
     List<TypedValue> readings = listTypedReadings(text);
