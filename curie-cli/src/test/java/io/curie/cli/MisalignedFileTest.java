@@ -89,6 +89,24 @@ final class MisalignedFileTest extends TransferFixture {
   }
 
   @Test
+  void malformedLineAmongSurplusCellsLeavesNoCheckpoint() throws IOException {
+    String text =
+        IntStream.rangeClosed(1, 10_000)
+            .mapToObj(number -> "c" + number + ",x,y,\n")
+            .collect(Collectors.joining("", "id,a,b\n", "d1,\"x\"y,z,\nd2,x,y\n"));
+    Path file = directory.resolve("malformed.csv");
+
+    importText("malformed", text, "").assertFailure(2, "line 10002");
+    assertThat(readTable("malformed").size()).isZero();
+
+    replaceInFile(file, "\"", "");
+    execute("import malformed " + file + " --key id").assertFailure(2, "--skip column4");
+    execute("import malformed " + file + " --key id --skip column4").assertSuccess();
+    assertThat(readRecord("malformed", "c1").fields()).hasSize(2);
+    assertThat(readRecord("malformed", "d2").fields()).hasSize(2);
+  }
+
+  @Test
   void noteWithALineBreakAndCommasIsOneCell() throws IOException {
     importText("prose", "id,ward,note\nc1,A,\"fever\ncough, rash, pain\"\n", "").assertSuccess();
 

@@ -174,19 +174,18 @@ public final class Importer {
     return createReader(new TextInput(bytes, options.encoding()), _ -> {});
   }
 
-  /** Reads all of {@code file}, so that a refusal precedes the first write. */
+  /**
+   * Reads all of {@code file}, so that a refusal precedes the first write. A malformed row refuses
+   * it too, because the rows below it could show a shift.
+   */
   private void checkSurplusCells(Path file) throws IOException {
     try (InputStream bytes = Files.newInputStream(file)) {
       // No row starts after that line, so this checks them all.
       createQuietReader(bytes).readRow(Long.MAX_VALUE);
-    } catch (SurplusCells.AmbiguityException e) {
-      throw e;
-    } catch (IllegalArgumentException _) {
-      // The import ends at the same malformed row, and reports it.
     }
   }
 
-  /** Like {@link #checkSurplusCells}, for {@code columns}. */
+  /** Reads {@code file} into {@code columns}, so that a refusal precedes the first write. */
   private void checkRounding(Path file, RoundedColumns columns) throws IOException {
     try (InputStream bytes = Files.newInputStream(file);
         var parses =

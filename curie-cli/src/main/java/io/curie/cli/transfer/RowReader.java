@@ -36,7 +36,7 @@ interface RowReader {
     return true;
   }
 
-  /** Returns whether {@link #readRow} can throw a {@link SurplusCells.AmbiguityException}. */
+  /** Returns whether {@link #readRow} applies the check of {@link SurplusCells}. */
   default boolean hasSurplusCells() {
     return false;
   }

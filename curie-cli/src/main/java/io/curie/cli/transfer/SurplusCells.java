@@ -7,15 +7,6 @@ import java.util.List;
  * only if every record has it, and none fills it. Not thread-safe.
  */
 final class SurplusCells {
-  /** Unlike a malformed row, it also concerns the rows above it. */
-  static final class AmbiguityException extends IllegalArgumentException {
-    private static final long serialVersionUID = 1;
-
-    AmbiguityException(String message) {
-      super(message);
-    }
-  }
-
   private final int titleCount;
   private final int usualCellCount;
 
@@ -30,7 +21,7 @@ final class SurplusCells {
     boolean fillsSurplus =
         cells.size() == usualCellCount && !CsvText.stripPadding(cells.getLast()).isEmpty();
     if (hasNoSurplus || fillsSurplus) {
-      throw new AmbiguityException(
+      throw new IllegalArgumentException(
           ("most rows have %d cells below %d titles, and line %d %s, so the cells may be shifted;"
                   + " add the missing title, or quote values that contain the separator. If the"
                   + " last cell is only a surplus, set --skip column%1$d")
