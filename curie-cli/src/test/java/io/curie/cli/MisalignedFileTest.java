@@ -107,6 +107,14 @@ final class MisalignedFileTest extends TransferFixture {
   }
 
   @Test
+  void firstRecordWithAQuestionIsImported() throws IOException {
+    importText("note", "id,ward,note\nAda Smith,A,contact with measles case?\nBo Li,B,none\n", "")
+        .assertSuccess();
+
+    assertThat(readTable("note")).containsOnlyKeys("Ada Smith", "Bo Li");
+  }
+
+  @Test
   void noteWithALineBreakAndCommasIsOneCell() throws IOException {
     importText("prose", "id,ward,note\nc1,A,\"fever\ncough, rash, pain\"\n", "").assertSuccess();
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a CSV row to a record. Thread-safe. */
@@ -42,6 +43,7 @@ final class CsvRowParser {
   private static final Pattern COLUMN_MARK = Pattern.compile("\\{\"ImportId\":.*|:?-{3,}:?");
 
   private static final Pattern QUESTION = Pattern.compile("(?s)\\S+ \\S+ .+\\?");
+  private static final Pattern QUESTION_CODE = Pattern.compile("(?i)q(id|uestion)?[ _]?[0-9].*");
   private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
 
   private final CsvHeader header;
@@ -221,11 +223,17 @@ final class CsvRowParser {
         || texts.stream().anyMatch(text -> !text.isEmpty() && Character.isDigit(text.charAt(0)))) {
       return false;
     }
-    return texts.stream().anyMatch(QUESTION.asMatchPredicate())
+    // A record can have a question too, but hardly below a survey's code such as Q1.
+    List<String> titles = header.getTitles();
+    return IntStream.range(0, Math.min(texts.size(), titles.size()))
+            .anyMatch(
+                index ->
+                    QUESTION_CODE.matcher(titles.get(index)).matches()
+                        && QUESTION.matcher(texts.get(index)).matches())
         || (!header.getKeyColumns().isEmpty()
             && LETTERS
                 .retainFrom(texts.get(labelIndex))
-                .equalsIgnoreCase(LETTERS.retainFrom(header.getTitles().get(labelIndex)))
+                .equalsIgnoreCase(LETTERS.retainFrom(titles.get(labelIndex)))
             && LETTERS.matchesAnyOf(texts.get(labelIndex)));
   }
 
