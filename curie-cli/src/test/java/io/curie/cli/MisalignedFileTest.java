@@ -114,6 +114,30 @@ final class MisalignedFileTest extends TransferFixture {
     assertThat(readTable("note")).containsOnlyKeys("Ada Smith", "Bo Li");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "address,'id,address\nc1,\"Care home\nFlat 2, 4 High St\nLeeds, UK\"\n'",
+    "dated,'id,note\nc1,\"Seen today\n2026-03-04, fever\"\n'",
+    "log,'id,ward,note\nc1,A,\"log\n3/4, fever, cough\"\n'",
+    "terse,'id,ward,note\nc1,A,\"log\n3/4,fever,cough\n3/5,rash,pain\"\n'",
+    "house,'id,ward,address\n1,A,\"Care home\n4, High St, Leeds\"\n'"
+  })
+  void quotedCellWithLineBreaksIsImported(String name, String text) throws IOException {
+    importText(name, text, "").assertSuccess();
+
+    assertThat(readTable(name)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows equal a quoted note with line breaks",
+      withExceptions = AssertionError.class)
+  void rowsWithoutIdsBetweenStrayQuotesAreRejected() throws IOException {
+    importText("names", "id,ward,note\nAda,A,\"feels bad\nBo,A,cough\nCy,A,height 5'10\"\n", "");
+
+    assertThat(readTable("names")).isEmpty();
+  }
+
   @Test
   void noteWithALineBreakAndCommasIsOneCell() throws IOException {
     importText("prose", "id,ward,note\nc1,A,\"fever\ncough, rash, pain\"\n", "").assertSuccess();

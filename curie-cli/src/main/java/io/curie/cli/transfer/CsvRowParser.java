@@ -44,6 +44,7 @@ final class CsvRowParser {
 
   private static final Pattern QUESTION = Pattern.compile("(?s)\\S+ \\S+ .+\\?");
   private static final Pattern QUESTION_CODE = Pattern.compile("(?i)q(id|uestion)?[ _]?[0-9].*");
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
 
   private final CsvHeader header;
@@ -306,10 +307,16 @@ final class CsvRowParser {
         || rows.stream().anyMatch(row -> row.size() != cells.size())) {
       return false;
     }
-    // Two lines of prose can have as many commas by chance, but not also ids.
-    return rows.size() > 2
-        || separator.equals("\t")
-        || rows.stream().allMatch(row -> row.get(header.getLabelIndex()).matches("\\S*[0-9]\\S*"));
+    if (separator.equals("\t")) {
+      return true;
+    }
+    // An address or a dated note can have as many commas, but has spaces after them and no ids.
+    int labelIndex = header.getLabelIndex();
+    String idForm = DIGITS.collapseFrom(rows.getFirst().get(labelIndex), '0');
+    return idForm.matches("\\S*0\\S*")
+        && cells.stream().noneMatch(cell -> cell.contains(separator + " "))
+        && rows.stream()
+            .allMatch(row -> DIGITS.collapseFrom(row.get(labelIndex), '0').equals(idForm));
   }
 
   private void checkShape(List<String> cells) {
