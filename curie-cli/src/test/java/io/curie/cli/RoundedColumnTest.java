@@ -72,6 +72,23 @@ final class RoundedColumnTest extends TransferFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the rejected rows lack the cell that has more decimals",
+      withExceptions = AssertionError.class)
+  void rejectedRowsOfAnAcceptedFileAreNotRefused() throws IOException {
+    Table table = createTable("subset");
+    table.update("a", Update.builder().set("value", 36.62).set("zip", "02134").build());
+    table.update("b", Update.builder().set("value", 37.14).set("zip", "02135").build());
+    table.update("c", Update.builder().set("value", 36.55).set("zip", "x").build());
+    Path file = directory.resolve("subset.csv");
+    execute("export subset " + file).assertSuccess();
+    replaceInFile(file, "\"(36\\.6|37\\.1)[24]\",\"0", "\"$1\",\"");
+    execute("import subset " + file);
+
+    execute("import subset " + file + ".rejected.csv --skip zip").assertSuccess();
+  }
+
+  @Test
   void roundedCopyToAnotherTableIsRefused() throws IOException {
     Path file = exportAndSave("source", /* isTyped= */ true, "36.62 37.8125", "36.6 37.8");
     createTable("copy");
