@@ -508,6 +508,8 @@ public final class Gateway {
         respond(refusal);
       } else if (closeIfStale(session)) {
         respond(CallServer.EXPIRED);
+      } else if (limits.hasWaitedTooLong(startNanos)) {
+        respond(OVERLOADED);
       } else if (recheckToken()) {
         respond(tokenRefusal);
       } else {

@@ -146,8 +146,9 @@ public final class AuditBuffer {
 
   /** The shard's thread must have stopped. */
   void flushAll() {
-    appendEvents();
-    appendEvents();
+    recordOlderWrites();
+    recordOlderWrites();
+    appendBatch();
   }
 
   /** Runs once per period. */
@@ -155,13 +156,15 @@ public final class AuditBuffer {
     if (!batchCallbacks.isEmpty() && !isStalled) {
       isStalled = ++stalledPeriodCount >= MAX_STALLED_PERIOD_COUNT;
     }
-    appendEvents();
+    recordOlderWrites();
+    appendBatchIfIdle();
     if (isStalled) {
       batchCallbacks.forEach(waiting -> runCallbacks(waiting, /* isWritten= */ false));
+      runCallbacks(callbacks, /* isWritten= */ false);
     }
   }
 
-  private void appendEvents() {
+  private void recordOlderWrites() {
     for (RunningWrite write : olderWrites) {
       if (write.startEvents != null) {
         write.startEvents.get().forEach(this::add);
@@ -170,7 +173,6 @@ public final class AuditBuffer {
     }
     olderWrites = recentWrites;
     recentWrites = new ArrayList<>();
-    appendBatch();
   }
 
   private static int countKeyItems(AuditEvent event) {
@@ -181,6 +183,7 @@ public final class AuditBuffer {
     return count;
   }
 
+  /** With one batch at a time, a callback waits for at most two, each within the stall limit. */
   private void appendBatchIfIdle() {
     if (batchCallbacks.isEmpty()) {
       appendBatch();
