@@ -58,7 +58,7 @@ final class BackgroundThreads {
    */
   private static final Pattern BACKGROUND_NAME =
       Pattern.compile(
-          "audit|curie-(?!wal-write|reader|loader|worker|priority)|rocksdb:|G1 (Conc|Refine)");
+          "curie-(?!wal-write|reader|loader|worker|priority)|rocksdb:|G1 (Conc|Refine)");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
   private static final String LOG_WRITER_NAME = "curie-wal-write";

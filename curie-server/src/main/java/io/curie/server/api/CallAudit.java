@@ -42,10 +42,11 @@ final class CallAudit {
     if (operation == Operation.DESCRIBE && isAllowed) {
       return null;
     }
-    if (buffer.isUnwritable() && !(isAllowed && AuditEvents.isDeferrable(request))) {
+    boolean isDeferrable = isAllowed && AuditEvents.isDeferrable(request);
+    if (buffer.isUnwritable() && !isDeferrable) {
       return UNWRITABLE;
     }
-    return buffer.isFull() ? Gateway.OVERLOADED : null;
+    return buffer.isFull() || (buffer.isCleanupLate() && !isDeferrable) ? Gateway.OVERLOADED : null;
   }
 
   /** Passes null to {@code callback}, possibly during this call, once the write may start. */

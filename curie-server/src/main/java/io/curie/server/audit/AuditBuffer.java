@@ -93,7 +93,7 @@ public final class AuditBuffer {
 
   /** Adds the event of a request that had no effect, unless the log's queue must not grow. */
   public void addOrDrop(AuditEvent event) {
-    if (isFull() || isUnwritable()) {
+    if (isFull() || isCleanupLate() || isUnwritable()) {
       log.countLostEvent();
     } else {
       add(event);
@@ -104,6 +104,11 @@ public final class AuditBuffer {
   /** Returns whether new requests must be refused until the log has caught up. */
   public boolean isFull() {
     return log.isFull(itemCount);
+  }
+
+  /** Returns whether the log would exceed its budget unless requests wait for its cleanup. */
+  public boolean isCleanupLate() {
+    return log.isCleanupLate();
   }
 
   public void add(AuditEvent event) {

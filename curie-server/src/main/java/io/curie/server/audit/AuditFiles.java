@@ -60,8 +60,8 @@ final class AuditFiles {
     syncExecutor.execute(this::syncDirectory);
   }
 
-  /** A failure leaves no torn frame, which would hide every later frame of the same file. */
-  void writeFrame(byte[] lines) throws IOException {
+  /** Returns the frame's size. A failure leaves no torn frame, which would hide all later ones. */
+  int writeFrame(byte[] lines) throws IOException {
     FileChannel output = Objects.requireNonNull(file);
     ByteBuffer frame = ByteBuffer.wrap(compressFrame(lines));
     long offset = output.size();
@@ -78,6 +78,7 @@ final class AuditFiles {
       }
       throw e;
     }
+    return frame.limit();
   }
 
   private void syncDirectory() {

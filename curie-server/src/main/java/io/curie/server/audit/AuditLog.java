@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,6 +62,7 @@ public final class AuditLog implements AutoCloseable {
   private final AuditFiles eventFiles;
   private final AuditFiles transferFiles;
   private final long retainedBytes;
+  private final long maxCleanupLagBytes;
   private final Counter lostEvents;
   private final AuditJournal journal;
   private final long maxJournalBytes;
@@ -69,13 +72,18 @@ public final class AuditLog implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("log-audit").daemon().factory());
 
-  /** Syncs, archives and deletes files. */
+  /** Syncs, archives and deletes files. Requests are refused while it is late. */
   private final ExecutorService maintainer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("audit").daemon().factory());
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-archive").daemon().factory());
 
   private final AtomicLong lastWriteId = new AtomicLong();
   private final AtomicLong queuedItemCount = new AtomicLong();
   private final List<AuditBuffer> buffers = new CopyOnWriteArrayList<>();
+  private final AtomicLong writtenBytes = new AtomicLong();
+
+  /** The value of {@link #writtenBytes} at the request of each unfinished cleanup. */
+  private final Queue<Long> cleanupOffsets = new ConcurrentLinkedQueue<>();
+
   private volatile boolean isFailing;
 
   // The log's thread owns the remaining fields.
@@ -100,7 +108,9 @@ public final class AuditLog implements AutoCloseable {
     journal = new AuditJournal(journalPrefix);
     maxJournalBytes = Math.min(MAX_JOURNAL_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
     this.directory = directory;
-    this.retainedBytes = retainedBytes;
+    maxCleanupLagBytes = maxFileBytes / 2;
+    // The log grows during a cleanup, which also copies one file into the archive.
+    this.retainedBytes = retainedBytes - maxCleanupLagBytes - maxFileBytes;
     lostEvents =
         Counter.builder()
             .name("curie_audit_lost_events_total")
@@ -131,6 +141,11 @@ public final class AuditLog implements AutoCloseable {
 
   boolean isFull(int bufferedItemCount) {
     return queuedItemCount.get() + bufferedItemCount > MAX_QUEUED_ITEM_COUNT;
+  }
+
+  boolean isCleanupLate() {
+    Long offset = cleanupOffsets.peek();
+    return offset != null && writtenBytes.get() - offset > maxCleanupLagBytes;
   }
 
   /** Returns whether the last attempt to write has failed. */
@@ -246,9 +261,10 @@ public final class AuditLog implements AutoCloseable {
           retainedBytes
               - eventFiles.getRemainingFileBytes()
               - transferFiles.getRemainingFileBytes();
+      cleanupOffsets.add(writtenBytes.get());
       maintainer.execute(() -> freeSpace(maxBytes));
     }
-    files.writeFrame(lines);
+    writtenBytes.addAndGet(files.writeFrame(lines));
   }
 
   private static byte[] encodeLines(List<AuditEvent> events) throws IOException {
@@ -291,6 +307,21 @@ public final class AuditLog implements AutoCloseable {
           break;
         }
       }
+    } catch (IOException e) {
+      LOG.error("old audit files are deleted without being archived: {}", e.toString());
+      deleteUnarchivedFiles(maxBytes);
+    } finally {
+      cleanupOffsets.remove();
+    }
+  }
+
+  private void deleteUnarchivedFiles(long maxBytes) {
+    try (var archivePaths = Files.newDirectoryStream(directory, "archive-*.jsonl.zst")) {
+      long otherBytes = transferFiles.getTotalBytes();
+      for (Path path : archivePaths) {
+        otherBytes += Files.size(path);
+      }
+      eventFiles.deleteOldFiles(maxBytes - otherBytes);
     } catch (IOException e) {
       LOG.error("the audit log keeps its old files until its next file starts: {}", e.toString());
     }
