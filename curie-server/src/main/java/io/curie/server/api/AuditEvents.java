@@ -108,7 +108,8 @@ final class AuditEvents {
 
   /**
    * Returns whether {@code request} may run while its event cannot be written. Operators need such
-   * requests to repair a site, and they read and change no record.
+   * requests to repair a site. They change no record, and only a salvage reads any, because no other
+   * node can read this node's replicas.
    */
   static boolean isDeferrable(Request request) {
     AdminOperation operation =
@@ -118,7 +119,8 @@ final class AuditEvents {
           case COORDINATOR, CREDENTIALS, VERIFICATION -> true;
           case MAINTENANCE ->
               operation == AdminOperation.SALVAGE_IDENTIFY
-                  || operation == AdminOperation.SALVAGE_STOP;
+                  || operation == AdminOperation.SALVAGE_STOP
+                  || operation == AdminOperation.SALVAGE_READ;
           case TABLE_DROPS -> false;
         };
   }

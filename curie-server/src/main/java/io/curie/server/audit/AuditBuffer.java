@@ -123,6 +123,11 @@ public final class AuditBuffer {
       bounded = keyQuota.limitKeys(event, isUnreadIndex);
       keyItemCount = countKeyItems(bounded);
     }
+    if (event.isTransfer() && isUnwritable() && log.isHalfFull(itemCount + keyItemCount)) {
+      // A salvage continues, so its keys must not fill the queue.
+      bounded = event.retainKeys(List.of());
+      keyItemCount = 0;
+    }
     events.add(bounded);
     itemCount += 1 + keyItemCount;
   }

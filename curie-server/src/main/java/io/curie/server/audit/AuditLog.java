@@ -143,6 +143,10 @@ public final class AuditLog implements AutoCloseable {
     return queuedItemCount.get() + bufferedItemCount > MAX_QUEUED_ITEM_COUNT;
   }
 
+  boolean isHalfFull(int bufferedItemCount) {
+    return queuedItemCount.get() + bufferedItemCount > MAX_QUEUED_ITEM_COUNT / 2;
+  }
+
   boolean isCleanupLate() {
     Long offset = cleanupOffsets.peek();
     return offset != null && writtenBytes.get() - offset > maxCleanupLagBytes;
