@@ -272,7 +272,7 @@ public final class Server implements AutoCloseable {
                 new AuditLog(
                     directory.createAuditDirectory(),
                     directory.getAuditJournalPrefix(),
-                    (long) config.auditMebibytes() << 20,
+                    AuditLog.computeRetainedBytes((long) config.auditMebibytes() << 20),
                     registry));
     RocksStorage rocks =
         register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));

@@ -109,8 +109,7 @@ public final class AuditLog implements AutoCloseable {
     maxJournalBytes = Math.min(MAX_JOURNAL_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
     this.directory = directory;
     maxCleanupLagBytes = maxFileBytes / 2;
-    // The log grows during a cleanup, which also copies one file into the archive.
-    this.retainedBytes = retainedBytes - maxCleanupLagBytes - maxFileBytes;
+    this.retainedBytes = retainedBytes;
     lostEvents =
         Counter.builder()
             .name("curie_audit_lost_events_total")
@@ -129,6 +128,11 @@ public final class AuditLog implements AutoCloseable {
     long periodMillis = FLUSH_PERIOD.toMillis();
     var _ =
         writer.scheduleWithFixedDelay(this::flushJournal, periodMillis, periodMillis, MILLISECONDS);
+  }
+
+  /** Leaves space for the growth during a cleanup, and for the file that it copies. */
+  public static long computeRetainedBytes(long budgetBytes) {
+    return budgetBytes - budgetBytes / FILES_PER_BUDGET * 3 / 2;
   }
 
   /** Returns a buffer for {@code loop}, on whose thread this must run. */
