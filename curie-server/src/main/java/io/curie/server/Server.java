@@ -3,6 +3,7 @@ package io.curie.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.curie.control.layout.Placement;
+import io.curie.protocol.SiteAvailability;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Gateway;
@@ -205,7 +206,10 @@ public final class Server implements AutoCloseable {
     var pages =
         new PublicPages(
             () -> checkAllGateways(Gateway::isReady),
-            hosts.getFirst()::fetchSiteAvailability,
+            () ->
+                checkAllGateways(Gateway::isAuditWritable)
+                    ? hosts.getFirst().fetchSiteAvailability()
+                    : SiteAvailability.UNAVAILABLE,
             scraper::scrape);
     listen(
         "node.client_endpoint",

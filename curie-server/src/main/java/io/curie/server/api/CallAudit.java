@@ -4,6 +4,8 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.SiteAvailability;
+import io.curie.protocol.Topology;
 import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditEvent;
@@ -63,7 +65,7 @@ final class CallAudit {
       buffer.endWrite(runningWrite);
     }
     if (!isAudited(response)) {
-      sender.accept(response);
+      sender.accept(restrictAvailability(response));
       return;
     }
     MemoryPool.Account memory = limits.openHeldResponseAccount();
@@ -79,6 +81,18 @@ final class CallAudit {
           memory.shrinkTo(0);
           sender.accept(isWritten || !readsRecords() ? response : UNWRITABLE);
         });
+  }
+
+  /** Clients leave a site for {@code NO_COORDINATOR} only if all of its nodes report it. */
+  private Response restrictAvailability(Response response) {
+    return response instanceof Topology topology && buffer.isUnwritable()
+        ? new Topology(
+            topology.site(),
+            topology.shardCount(),
+            topology.nodes(),
+            topology.leaderNodeIds(),
+            SiteAvailability.NO_COORDINATOR)
+        : response;
   }
 
   /** Requests that were shed are left out, so that a full audit queue cannot keep growing. */

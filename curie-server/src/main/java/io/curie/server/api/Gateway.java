@@ -324,9 +324,13 @@ public final class Gateway {
     }
   }
 
+  public boolean isAuditWritable() {
+    return audit == null || !audit.isUnwritable();
+  }
+
   public boolean isReady() {
     return !isStopping
-        && (audit == null || !audit.isUnwritable())
+        && isAuditWritable()
         && backend.isReady()
         && !backend.hasCatalogExpired()
         && !backend.isSlow();
