@@ -115,6 +115,26 @@ final class DamagedSiteTest {
   }
 
   @Test
+  void nodeWithAnUnwritableAuditLogDoesNotReportItsSiteAsReady() throws Exception {
+    stopNodes(0);
+    Path journal = getDataDirectory(0).resolve("audit-journal-0");
+    Files.delete(journal);
+    Files.createDirectory(journal);
+    startNodes(0);
+    waitUntil(
+        "the status is ready",
+        () ->
+            awaitResponse(0, "POST", "/v1/admin/status", "{}")
+                .toString()
+                .contains("\"availability\":\"ready\""));
+
+    assertThat(sendRequest(0, "GET", RECORD_PATH, "").statusCode()).isEqualTo(503);
+    assertThat(sendRequest(0, "GET", "/sitez", "").body()).contains("unavailable");
+    Files.delete(journal);
+    awaitResponse(0, "GET", "/sitez", "");
+  }
+
+  @Test
   void salvageReadsQuarantinedFiles() throws Exception {
     startSalvage();
 

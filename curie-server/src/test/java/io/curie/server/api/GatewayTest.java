@@ -2,6 +2,7 @@ package io.curie.server.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.CrdtRecord;
@@ -18,6 +19,8 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.SiteAvailability;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -85,6 +88,10 @@ final class GatewayTest implements Backend {
     var registry = new PrometheusRegistry();
     auditLog = new AuditLog(directory, journalDirectory.resolve("journal"), 1 << 30, registry);
     auditBuffer = loop.submit(() -> auditLog.createBuffer(loop)).syncUninterruptibly().getNow();
+    replaceGateway(Duration.ofHours(1));
+  }
+
+  private void replaceGateway(Duration transferTimeout) {
     runOnLoop(
         () ->
             gateway =
@@ -93,8 +100,8 @@ final class GatewayTest implements Backend {
                     this,
                     Credential.hashToken("bootstrap"),
                     auditBuffer,
-                    new RequestMetrics(registry),
-                    new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1))));
+                    new RequestMetrics(new PrometheusRegistry()),
+                    new ConnectionLimits(loop, new MemoryBudget(256 << 20), transferTimeout)));
   }
 
   @AfterEach
@@ -108,10 +115,14 @@ final class GatewayTest implements Backend {
 
   /** Waits for {@code task}, and for the tasks and audit events that it has queued. */
   private void runOnLoop(Runnable task) {
-    loop.submit(task).syncUninterruptibly();
-    while (loop.submit(auditBuffer::hasWaitingCallbacks).syncUninterruptibly().getNow()) {
-      Thread.onSpinWait();
-    }
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(60),
+        () -> {
+          loop.submit(task).sync();
+          while (!Thread.interrupted() && loop.submit(auditBuffer::hasWaitingCallbacks).get()) {
+            Thread.onSpinWait();
+          }
+        });
   }
 
   /** Ends each read of the catalog that the gateway starts with {@code isSuccess}. */
@@ -345,6 +356,44 @@ final class GatewayTest implements Backend {
     assertThat(String.join("", readAuditLog()))
         .contains("node.drain", "node.remove", "credential.revoke")
         .contains("\"delete\",\"table\":\"cases\",\"result\":\"ok\"");
+  }
+
+  @Test
+  void writeThatHasWaitedTooLongForItsEventDoesNotStart() {
+    replaceGateway(Duration.ZERO);
+    startRequest(new Request.DeleteRecord("cases", "case-1", null, null));
+
+    assertThat(responder).isNull();
+    assertThat(responses).containsExactly(Gateway.OVERLOADED);
+  }
+
+  @Test
+  void salvageWorksWhileTheAuditLogIsUnwritable() throws Exception {
+    Files.delete(directory);
+    runAdmin("node.drain", Map.of(), Map.of());
+    Polling.waitUntil("the log fails", Duration.ofSeconds(30), () -> !gateway.isReady());
+    for (String operation : List.of("salvage.identify", "salvage.stop", "salvage.read")) {
+      responses.clear();
+      runAdmin(operation, Map.of(), Map.of());
+      assertThat(responses).singleElement().isInstanceOf(Response.Admin.class);
+    }
+
+    Files.createDirectory(directory);
+    assertThat(String.join("", readAuditLog())).contains("salvage.read");
+  }
+
+  @Test
+  void nodeWithAnUnwritableAuditLogSendsNoReadyTopology() throws Exception {
+    Files.delete(directory);
+    runAdmin("node.drain", Map.of(), Map.of());
+    Polling.waitUntil("the log fails", Duration.ofSeconds(30), () -> !gateway.isReady());
+
+    startRequest(new Request.GetTopology());
+    var topology = new Topology("east", 1, List.of(), new int[1], SiteAvailability.READY);
+    runOnLoop(() -> responder.accept(topology));
+
+    assertThat(((Topology) responses.getLast()).availability())
+        .isEqualTo(SiteAvailability.NO_COORDINATOR);
   }
 
   @Test

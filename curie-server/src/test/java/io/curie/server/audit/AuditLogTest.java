@@ -1,7 +1,10 @@
 package io.curie.server.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -12,22 +15,29 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 public final class AuditLogTest {
   @TempDir private Path directory;
@@ -156,14 +166,16 @@ public final class AuditLogTest {
   }
 
   @Test
-  void recordsOnlyTheRunningWritesThatSpanAWholePeriod() throws IOException {
+  void recordsOnlyTheRunningWritesThatSpanAWholePeriod() throws Exception {
+    var completions = new LinkedBlockingQueue<Runnable>();
     try (var log =
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
-      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
+      var buffer = new AuditBuffer(log, _ -> () -> {}, completions::add);
       AuditBuffer.RunningWrite fastWrite = buffer.startWrite(() -> createBatch("fast"));
       buffer.startWrite(() -> createBatch("slow"));
       buffer.flush();
+      completions.take().run();
       buffer.endWrite(fastWrite);
       buffer.flush();
     }
@@ -173,7 +185,10 @@ public final class AuditLogTest {
 
   private AuditLog openLog(Path auditDirectory) {
     return new AuditLog(
-        auditDirectory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry());
+        auditDirectory,
+        journalDirectory.resolve("journal"),
+        AuditLog.computeRetainedBytes(1 << 20),
+        new PrometheusRegistry());
   }
 
   /** Returns whether the log has written the event. */
@@ -283,6 +298,168 @@ public final class AuditLogTest {
 
     assertThat(results).containsExactly(false);
     assertThat(readLines(directory)).hasSize(2);
+  }
+
+  @Test
+  void slowLogAnswersEachCallbackWithinTwoBatches() throws InterruptedException {
+    var completions = new LinkedBlockingQueue<Runnable>();
+    var answeredCount = new AtomicInteger();
+    try (var log = openLog(directory)) {
+      var buffer = new AuditBuffer(log, _ -> () -> {}, completions::add);
+      for (int period = 1; period <= 100; period++) {
+        buffer.add(createBatch("a").getFirst());
+        buffer.awaitWrite(_ -> answeredCount.incrementAndGet());
+        buffer.flush();
+        if (period % 4 == 0) {
+          completions.take().run();
+        }
+        assertThat(period - answeredCount.get()).isLessThanOrEqualTo(8);
+      }
+    }
+  }
+
+  @Test
+  void hangingLogFailsTheCallbacksBehindItsBatch() {
+    List<Boolean> results = new ArrayList<>();
+    try (var log = openLog(directory)) {
+      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
+      for (int period = 0; period < 20; period++) {
+        buffer.add(createBatch("a").getFirst());
+        buffer.awaitWrite(results::add);
+        buffer.flush();
+      }
+    }
+
+    assertThat(results).hasSize(20).containsOnly(false);
+  }
+
+  private static String createRandomKey(Random random) {
+    var bytes = new byte[4 << 10];
+    random.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private long getDirectoryBytes() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  @Test
+  void blockedCleanupRefusesRequestsWithinTheBudget() throws Exception {
+    // The cleanup blocks when it opens this oldest file, until the pipe has a writer.
+    Path pipe = directory.resolve("audit-0000000000.jsonl.zst");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var random = new Random(1);
+    try (var log = openLog(directory)) {
+      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
+      long sizeBytes;
+      try (var _ = FileChannel.open(pipe, READ, WRITE)) {
+        for (int index = 0; index < 500; index++) {
+          if (getDirectoryBytes() < 3 << 18 || !buffer.isCleanupLate()) {
+            appendAndWait(log, createRandomKey(random));
+          }
+        }
+        sizeBytes = getDirectoryBytes();
+        Files.move(Files.createFile(directory.resolve("empty")), pipe, ATOMIC_MOVE);
+      }
+      assertThat(sizeBytes).isLessThanOrEqualTo(1 << 20);
+      Polling.waitUntil("the cleanup ends", Duration.ofSeconds(30), () -> !buffer.isCleanupLate());
+    }
+  }
+
+  @Test
+  void failingArchiveKeepsTheLogWithinTheBudget() throws IOException {
+    Files.createDirectories(directory.resolve(".archive-undeletable/child"));
+    var random = new Random(1);
+    try (var log = openLog(directory)) {
+      for (int index = 0; index < 500; index++) {
+        appendAndWait(log, createRandomKey(random));
+      }
+    }
+
+    assertThat(getDirectoryBytes()).isBetween(3L << 18, 1L << 20);
+  }
+
+  @Test
+  @ExpectedToFail("the archive has a quarter of the budget, which its credentials share")
+  void floodEvictsNoEventOfATokenWithAThirdOfTheBudget() throws IOException {
+    var random = new Random(1);
+    try (var log = openLog(directory)) {
+      for (int index = 0; index < 480; index++) {
+        String credential = index < 80 ? "clinic" : "flood";
+        List<String> keys = List.of(createRandomKey(random));
+        var event =
+            new AuditEvent(0, credential, null, "::1", "get", "t", null, "ok", keys, 0, false);
+        log.append(List.of(event), List.of(), 2, _ -> {});
+      }
+    }
+
+    assertThat(readLines(directory).stream().filter(line -> line.contains("clinic")).count())
+        .isEqualTo(80);
+  }
+
+  @Test
+  @ExpectedToFail("the events of an unwritable log are only in memory")
+  void eventOfARepairSurvivesAStopWhileTheLogIsUnwritable() throws Exception {
+    Path missingDirectory = directory.resolve("missing");
+    try (var log = openLog(missingDirectory)) {
+      appendAndWait(log, "a");
+      Polling.waitUntil("the log fails", Duration.ofSeconds(30), log::isFailing);
+      appendAndWait(log, "repair");
+    }
+    openLog(Files.createDirectory(missingDirectory)).close();
+
+    assertThat(readLines(missingDirectory)).anyMatch(line -> line.contains("repair"));
+  }
+
+  @Test
+  @ExpectedToFail("the log does not sync its journal, so a power failure loses answered events")
+  void eventIsSyncedBeforeItsAnswer(@TempDir Path recordingDirectory) throws IOException {
+    Path recordingFile = recordingDirectory.resolve("syncs.jfr");
+    try (var log = openLog(directory);
+        var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      appendAndWait(log, "a");
+      recording.stop();
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .map(event -> event.getString("path"))
+        .anyMatch(path -> path != null && path.startsWith(journalDirectory.toString()));
+  }
+
+  /** Returns the log after a transfer of {@code pageCount} pages of 1,000 keys during a failure. */
+  private List<String> transferWhileUnwritable(int pageCount) throws Exception {
+    Path missingDirectory = directory.resolve("missing");
+    List<String> keys = Collections.nCopies(1000, "k");
+    try (var log = openLog(missingDirectory)) {
+      var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
+      appendAndWait(log, "a");
+      Polling.waitUntil("the log fails", Duration.ofSeconds(30), log::isFailing);
+      for (int page = 0; page < pageCount && !buffer.isFull(); page++) {
+        buffer.add(new AuditEvent(0, "root", null, "::1", "admin", "t", null, "ok", keys, 0, true));
+      }
+      buffer.flushAll();
+      Files.createDirectory(missingDirectory);
+    }
+    return readLines(missingDirectory);
+  }
+
+  @Test
+  void largeSalvageDoesNotFillTheQueueOfAnUnwritableLog() throws Exception {
+    assertThat(transferWhileUnwritable(1000))
+        .filteredOn(line -> line.endsWith("\"omitted_key_count\":1000}"))
+        .hasSizeGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedToFail("an unwritable log holds at most 250,000 keys of a salvage in memory")
+  void largeSalvageListsEachKeyAfterTheLogResumes() throws Exception {
+    assertThat(transferWhileUnwritable(300).stream().filter(line -> line.contains("\"k\"")).count())
+        .isEqualTo(300);
   }
 
   @Test
