@@ -8,3 +8,7 @@
 - **Still open:** A `set` or `form` removes the blank instead of discarding it, so nothing retracts. No fix was tried.
 - **Cost:** After a final discard, which a revert's restored one is too, the `null` hides no concurrent value, as after a user's `discard`. A delta that is older than a discarded blank rewrites its whole record.
 - **Test:** `DiscardedBlankTest`.
+
+A second independent tester found that an edit with an earlier time than the `null` was still hidden once a heal had made that discarded `null` visible, and that an untimed edit got `type_mismatch` if only that `null` was displayed. The final discard now covers such a `null`, and an untimed edit may replace it. `returnedNullHidesNoOlderEditThatFollowsItsDiscard` and `fieldThatARemovalHasLeftAtAReturnedNullAcceptsAnEdit` failed without that.
+
+The repair is partial. The final discard displays the retracted values again, as before the first fix, so 38 of the tester's 300 random records with backdated and future times still differ from its model, against 60 before. The edit would have to remove the hidden values that its context has read, which was not attempted. `backdatedEditDisplaysNoRetractedValueAgain` is expected to fail.

@@ -356,6 +356,13 @@ final class MutationEvaluator {
     return field.getDisplayedValue().entries().getFirst();
   }
 
+  private boolean displaysReturnedBlank(byte[] path) {
+    List<Entry> blanks = TimedBlanks.listReturned(record, path);
+    return !blanks.isEmpty()
+        && !hiddenObjects.listVisibleEntries(path).isEmpty()
+        && blanks.stream().anyMatch(getDisplayedEntry(path)::hasSameId);
+  }
+
   /** Returns the ancestor of {@code path}, or optionally that field itself, that is blank. */
   private byte @Nullable [] findBlankPath(byte[] path, boolean includesField) {
     for (int length = 0; length < path.length; ) {
@@ -371,10 +378,13 @@ final class MutationEvaluator {
   }
 
   /**
-   * Only a timed edit may replace a null without an event time, or the values that a blank hides.
+   * Only a timed edit may replace a null without an event time, or the values that a blank hides,
+   * unless an earlier edit has discarded that blank.
    */
   private boolean displaysReplaceableBlank(byte[] path) {
-    if (!delta.isTimed() && !TimedBlanks.hasOnlyTimedBlanks(reader, path)) {
+    if (!delta.isTimed()
+        && !TimedBlanks.hasOnlyTimedBlanks(reader, path)
+        && !displaysReturnedBlank(path)) {
       return false;
     }
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);

@@ -138,13 +138,8 @@ final class TimedBlanks {
       return;
     }
     List<Entry> blanks = listDiscarded(record);
-    for (Entry entry : resolutions) {
-      byte[] key = EntryKey.appendKind(entry.copyPrefix(entry.pathLength()), EntryKey.REGISTER);
-      blanks.addAll(
-          Resolution.of(entry)
-              .selectDiscarded(
-                  Entries.filter(record.openReader().list(key), TimedBlanks::isTimedBlank)));
-    }
+    blanks.addAll(listVisibleDiscarded(record, resolutions));
+    blanks.addAll(listReturned(record, EntryKey.ROOT_PATH));
     blanks.removeIf(blank -> blank.stamp().getTimeMillis() <= stamp.getTimeMillis());
     blanks = Slot.subtract(blanks, removed).stream().sorted().toList();
     for (Entry blank : Entries.listDistinctKeys(blanks)) {
@@ -168,6 +163,27 @@ final class TimedBlanks {
         added.add(Entry.of(key, encodeResolution(discarded, /* isFinal= */ true), stamp));
       }
     }
+  }
+
+  /** Returns the blanks under {@code path} that an edit has discarded, yet that retract a value. */
+  static List<Entry> listReturned(CrdtRecord record, byte[] path) {
+    return listVisibleDiscarded(
+        record,
+        Entries.filter(
+            record.getSuppressedEntries().list(path),
+            entry -> entry.isResolution() && isEdit(Resolution.of(entry))));
+  }
+
+  private static List<Entry> listVisibleDiscarded(CrdtRecord record, List<Entry> resolutions) {
+    List<Entry> blanks = new ArrayList<>();
+    for (Entry entry : resolutions) {
+      byte[] key = EntryKey.appendKind(entry.copyPrefix(entry.pathLength()), EntryKey.REGISTER);
+      blanks.addAll(
+          Resolution.of(entry)
+              .selectDiscarded(
+                  Entries.filter(record.openReader().list(key), TimedBlanks::isTimedBlank)));
+    }
+    return blanks;
   }
 
   /** Returns whether the {@code resolution} entry only concerns blanks, and so chooses no value. */

@@ -249,4 +249,72 @@ final class DiscardedBlankTest {
 
     assertThat(west.read().fields().get(LAB)).isEqualTo(Type.MEMBERS.computeValue(List.of(3)));
   }
+
+  @ParameterizedTest
+  @EnumSource
+  void returnedNullHidesNoOlderEditThatFollowsItsDiscard(Type type) {
+    backdateEditBesideReturnedNull(type);
+
+    for (Replica site : List.of(east, west)) {
+      assertThat(site.read().fields().get(LAB))
+          .isIn(type.computeValue(List.of(4, 5)), type.computeValue(List.of(1, 4, 5)));
+      assertReadsAgree(site, LAB);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the final discard ends the retraction of all values",
+      withExceptions = AssertionError.class)
+  void backdatedEditDisplaysNoRetractedValueAgain() {
+    backdateEditBesideReturnedNull(Type.SET);
+
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Type.SET.computeValue(List.of(4, 5)));
+  }
+
+  private void backdateEditBesideReturnedNull(Type type) {
+    send(west, 1, type.createEdit(1));
+    send(east, 3, builder().set("lab", null));
+    send(east, 4, type.createEdit(4));
+    east.join(west);
+    assertThat(east.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(4)));
+    east.save(type.createEdit(5).eventTime(getTime(2)), east.getContext());
+    west.join(east);
+  }
+
+  @Test
+  void fieldThatARemovalHasLeftAtAReturnedNullAcceptsAnEdit() {
+    send(west, 1, Type.SET.createEdit(1));
+    send(east, 2, builder().set("lab", null));
+    send(east, 3, Type.SET.createEdit(3));
+    east.join(west);
+    east.clockMillis = getTime(4).toEpochMilli();
+    east.save(builder().remove("lab", 3), east.getContext());
+
+    east.write(
+        Mutation.of(Type.SET.createEdit(5).context(new byte[0]).build(), Protection.TYPES),
+        east.getContext());
+    west.join(east);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(Type.SET.computeValue(List.of(5)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the untimed increments continue a run that stores no times",
+      withExceptions = AssertionError.class)
+  void nullHidesAnUntimedIncrementBetweenTimedOnes() {
+    send(east, 1, builder().increment("lab", 10_000));
+    west.join(east);
+    east.clockMillis = getTime(2).toEpochMilli();
+    east.write(Mutation.of(builder().increment("lab", 1000).build(), Protection.TYPES), null);
+    west.save(builder().set("lab", null).eventTime(getTime(3)), west.getContext());
+    send(east, 4, builder().increment("lab", 10));
+    east.clockMillis = getTime(5).toEpochMilli();
+    east.write(Mutation.of(builder().increment("lab", 1).build(), Protection.TYPES), null);
+
+    west.join(east);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(Value.of(11));
+  }
 }
