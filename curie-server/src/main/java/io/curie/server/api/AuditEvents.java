@@ -108,8 +108,8 @@ final class AuditEvents {
 
   /**
    * Returns whether {@code request} may run while its event cannot be written. Operators need such
-   * requests to repair a site. They change no record, and only a salvage reads any, because no
-   * other node can read this node's replicas.
+   * requests to repair a site. They change no record, and only a salvage reads any, because its
+   * site may have no other node left.
    */
   static boolean isDeferrable(Request request) {
     AdminOperation operation =

@@ -1,0 +1,8 @@
+# The audit log outgrew its budget
+
+- **Found by** a tester of the [fix of the lost audit events](audit-log-loses-events.md), which caused it. No release has it.
+- **Symptom.** Two tokens on one saturated core grew a log of 64 MiB to 110 MiB.
+- **Cause.** The archive's thread had a low priority, and the writer never waited for it. A failed split kept all files.
+- **Fix.** That thread has the normal priority. Requests other than repairs get `overloaded` once the log has grown by half a file during a cleanup. The log reserves one and a half files for that growth and for the split's copy. A failed cleanup deletes the oldest files unarchived.
+- **Cost.** The log retains 9% less, and a full log's cleanup competes with the shards for a core.
+- **Tests.** `AuditLogTest.blockedCleanupRefusesRequestsWithinTheBudget` and `failingArchiveKeepsTheLogWithinTheBudget`.
