@@ -100,6 +100,19 @@ These runs show no gain over 1820f7f6, whose 177 to 181 µs lie at the low end o
 The first run of a46b7376 also had a split of 10 s at 40,800 operations/s. It converged in 15.7 s with no failed request, but with a **p99 of 1.48 s**, as 1820f7f6 did.
 So the change to the compilers' priority during a heal, after which one other run had 0.7 s, did not help in this one.
 
+## Release 0.3.1
+
+This comparison with 0.3.0 shows what the bug fixes cost together, including the audit log's journal. It ran with `RATES=45000`, and without a split.
+
+| | a94f4532 | 5a65bb79 |
+| --- | --- | --- |
+| Operations/s at saturation | 57,963; 78,841; 77,398 | 70,424; 76,222; 73,228 |
+| Server CPU µs per operation | 222; 183; 186 | 205; 191; 198 |
+| p99 at 45,000/s, ms | 32; 22; 20 | 32; 31; 29 |
+
+No request failed, and no answer was wrong. By the medians, the saturated rate fell by 5%, and the p99 at 45,000/s rose from 22 to 31 ms.
+The host withheld 926 s of CPU from the first run of a94f4532, and under 6 s from each other run. No fix was measured alone here.
+
 ## Against the first version
 
 The [first version that ran end to end](baseline.md), 01f3781, and commit 1d2a07d3 ran alternately on the same type of machine, through a 2|3 split, its heal and the final comparison.
