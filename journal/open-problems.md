@@ -50,7 +50,10 @@ None of these has been reproduced with a control, and none has a test.
 - A rejoin may end both tokens if the salvaged site had revoked the operator's token and created another, instead of rotating it.
 - `CatalogLeases` takes a shard without a stored catalog for one that has granted no lease. That matters only if its node was wiped and serves again within 2 s, while a removed node still runs.
 - A new coordinator whose clock is over 10 s ahead of its predecessor's reports `catching_up` briefly.
-- The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped, and
+- The marks of reverted records are compared with a twin without the job, but not amid other writers' deletes and keeps. The revert workloads of the simulator and of `curie check` check no values once a site was wiped.
+- Independent testers' fuzzers of event times left these untraced, each seen once: an increment displayed `null` after a revert that was concurrent with a `null`, an older `unset` removed a counter with later increments after two reverts, a form's save left a field `null`, and a counter showed 433 against its twin's 401. Five of 6,000 heals with event times differ from ad1fefd7, and were not judged.
+- A rejoin and a heal differed on 1 of 3,000 keys, where the heal left 0 and the rejoin no counter. `RejoinedCounterTest`'s random scripts treat those as equal.
+- A command with fetched history that waits for credit could still reach the log after its key's erasure, and then needs another purge.
 
 ### Disks, memory and replication
 

@@ -309,12 +309,56 @@ final class DiscardedBlankTest {
     east.clockMillis = getTime(2).toEpochMilli();
     east.write(Mutation.of(builder().increment("lab", 1000).build(), Protection.TYPES), null);
     west.save(builder().set("lab", null).eventTime(getTime(3)), west.getContext());
-    send(east, 4, builder().increment("lab", 10));
     east.clockMillis = getTime(5).toEpochMilli();
+    send(east, 4, builder().increment("lab", 10));
     east.write(Mutation.of(builder().increment("lab", 1).build(), Protection.TYPES), null);
 
     west.join(east);
 
     assertThat(west.read().fields().get(LAB)).isEqualTo(Value.of(11));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the final discard brings back a retracted value with a later time",
+      withExceptions = AssertionError.class)
+  void retractedValueHidesNoBackdatedSave() {
+    send(west, 2, builder().set("lab.result", "negative"));
+    send(east, 3, builder().set("lab", null));
+    send(east, 4, builder().set("lab.ward", "A"));
+    east.join(west);
+
+    east.save(builder().set("lab.result", "positive").eventTime(getTime(1)), east.getContext());
+
+    assertThat(east.read().fields().get(LAB))
+        .isEqualTo(Value.from(Map.of("result", "positive", "ward", "A")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a resolution replaces the edit's discard, so no final discard follows",
+      withExceptions = AssertionError.class)
+  void nullHidesNoBackdatedSaveAfterOppositeResolutions() {
+    send(west, 1, builder().set("lab.result", "old"));
+    send(east, 3, builder().set("lab", null));
+    send(east, 4, builder().set("lab.result", "new"));
+    Replica.converge(east, west);
+    keepValue(east, Value.NULL);
+    keepValue(west, Value.from(Map.of("result", "new")));
+    Replica.converge(east, west);
+
+    east.save(builder().set("lab.note", "x").eventTime(getTime(2)), east.getContext());
+
+    assertThat(east.read().fields().get(LAB))
+        .isEqualTo(Value.from(Map.of("note", "x", "result", "new")));
+  }
+
+  private static void keepValue(Replica site, Value value) {
+    List<String> ids =
+        site.read().conflicts().get(LAB).stream()
+            .filter(candidate -> !candidate.value().equals(value))
+            .map(Candidate::id)
+            .toList();
+    site.save(builder().discard(LAB, ids), site.getContext());
   }
 }
