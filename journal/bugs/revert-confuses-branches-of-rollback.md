@@ -8,3 +8,11 @@
 - **Remains, by the code:** The branches are told apart only if their branch histories reach the fork. A third site's job counts as later than an edit of the other branch that removed nothing which the job found. Two salvaged branches of one incarnation are told apart only by that evidence too.
 - **Cost:** After a rejoin, each page of a revert reads the partition's branch histories.
 - **Test:** `RolledBackRevertTest`. Its two cases in which the job has the higher sequences failed without the fix, and that of the diverged site failed with the first attempt.
+
+## Still open: the job has replaced a value from after the fork
+
+- **Found by** a second independent tester, on real processes. Release 0.3.0 passes these cases.
+- **Symptom:** In a third site, a user set a field after the fork, and a job overwrote it. In the other branch, a user of the rolled-back site set the same field. After the rejoins, the revert restored the first user's value as a conflict, and in one case as the displayed value. After a heal, only the second user's value remains. The tester's random workload also showed wrong counters, which no test covers.
+- **Cause, by the code:** `JobHistory.findUnobservedBranches` needs an entry that both the job and the other branch have removed. Here there is none, so the job counts as having observed both branches.
+- **Fix:** None was attempted after the two above, for lack of time. The rejoin could record which branch each site held, and rename the sequences of its history entries by that.
+- **Test:** `RolledBackRevertTest.revertOfAJobInADivergedSiteRestoresNoValueBesideAConcurrentEdit`, which is expected to fail.

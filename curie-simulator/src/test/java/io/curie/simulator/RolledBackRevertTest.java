@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The two branches of a rolled-back site reuse dots, but their writes are concurrent. */
 final class RolledBackRevertTest extends HistoryScenario {
@@ -53,6 +54,35 @@ final class RolledBackRevertTest extends HistoryScenario {
     rejoinSites(1, 2);
 
     checkRevert();
+  }
+
+  /** The job has replaced a value from after the fork, which the other branch has never held. */
+  @Test
+  @ExpectedToFail(
+      value = "the job counts as having observed both branches",
+      withExceptions = AssertionError.class)
+  void revertOfAJobInADivergedSiteRestoresNoValueBesideAConcurrentEdit() {
+    startSitesWithRecords(3);
+    sites.isolate(2);
+    var image = sites.cluster.copySite(1);
+    write(1, "corrected", null, Update.builder().set("result", "negative"));
+    sites.runSeconds(5);
+    sites.cluster.restoreSite(1, image);
+    sites.heal();
+    sites.isolate(0);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    for (int index = 0; index < 80; index++) {
+      write(1, "other-" + index, null, createFields());
+    }
+    sites.runSeconds(5);
+    write(2, "corrected", null, Update.builder().set("result", "pending"));
+    write(2, "corrected", JOB, Update.builder().set("result", "recoded"));
+
+    rejoinSites(1, 2);
+    awaitHistory(0, "corrected");
+    assertThat(revert(0, false)).allMatch(result -> result.failure() == null);
+
+    assertFields("corrected", Map.of("status", "open", "count", 500, "result", "negative"));
   }
 
   private void startSitesWithRecords(int siteCount) {
