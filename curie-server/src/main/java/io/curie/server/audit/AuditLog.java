@@ -305,8 +305,17 @@ public final class AuditLog implements AutoCloseable {
       // The log's thread keeps writing, and the next cleanup deletes what it adds meanwhile.
       long maxEventBytes = maxBytes - Math.min(maxTransferBytes, transferFiles.getTotalBytes());
       var paths = new ArrayDeque<>(eventFiles.listNewestFirst());
+      long maxArchiveBytes = retainedBytes / ARCHIVE_BUDGET_DIVISOR;
+      // An import frees no space, so the archive fills by one file per cleanup before the log is
+      // full. A single cleanup that filled all of it would be late.
+      if (eventBytes + maxArchiveBytes > maxEventBytes
+          && archive.getTotalBytes() <= maxArchiveBytes
+          && paths.size() > 1) {
+        eventBytes -= Files.size(paths.getLast());
+        archive.importFile(paths.removeLast());
+      }
       while (eventBytes + archive.getTotalBytes() > maxEventBytes) {
-        if (archive.getTotalBytes() > retainedBytes / ARCHIVE_BUDGET_DIVISOR) {
+        if (archive.getTotalBytes() > maxArchiveBytes) {
           archive.evictFile();
         } else if (paths.size() > 1) {
           eventBytes -= Files.size(paths.getLast());

@@ -369,6 +369,32 @@ public final class AuditLogTest {
   }
 
   @Test
+  void eachCleanupArchivesAtMostTwoFiles() throws IOException {
+    var random = new Random(1);
+    List<Path> paths = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      var lines = new StringBuilder();
+      for (int event = 0; event < 14; event++) {
+        lines.append("{\"credential\":\"c" + event + "\",\"keys\":[\"");
+        lines.append(createRandomKey(random)).append("\"]}\n");
+      }
+      Path path = directory.resolve("audit-" + (1_000_000_000 + index) + ".jsonl.zst");
+      paths.add(Files.write(path, AuditFiles.compressFrame(lines.toString().getBytes(UTF_8))));
+      // The first event starts a file, and close() waits for that file's cleanup.
+      try (var log = openLog(directory)) {
+        appendAndWait(log, "a");
+      }
+      Files.delete(directory.resolve("audit-" + (1_000_000_001 + index) + ".jsonl.zst"));
+
+      List<Path> archivedPaths = paths.stream().filter(Files::notExists).toList();
+      assertThat(archivedPaths).hasSizeLessThanOrEqualTo(2);
+      paths.removeAll(archivedPaths);
+    }
+
+    assertThat(getDirectoryBytes()).isBetween(3L << 18, 1L << 20);
+  }
+
+  @Test
   void failingArchiveKeepsTheLogWithinTheBudget() throws IOException {
     Files.createDirectories(directory.resolve(".archive-undeletable/child"));
     var random = new Random(1);
