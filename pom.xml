@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.curie</groupId>
   <artifactId>curie-parent</artifactId>
-  <version>0.3.1</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Curie</name>
   <description>A multi-site key-value store that keeps serving through network splits</description>

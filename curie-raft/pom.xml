@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.curie</groupId>
     <artifactId>curie-parent</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>curie-raft</artifactId>
   <description>Raft core</description>
