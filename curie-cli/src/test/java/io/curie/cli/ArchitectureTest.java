@@ -32,6 +32,8 @@ final class ArchitectureTest {
           "support",
           "bench",
           "cli");
+  private static final List<String> PARTITION_PACKAGES_FROM_BOTTOM =
+      List.of("stream", "catchup", "state", "epoch", "propose", "read", "heal", "leader");
   private static final String[] PROTOCOL_PACKAGES = {
     "io.curie.crdt..",
     "io.curie.raft..",
@@ -68,6 +70,60 @@ final class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("io.curie.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void packagesOfThePartitionDependOnlyOnLowerOnes() {
+    for (int index = 0; index < PARTITION_PACKAGES_FROM_BOTTOM.size() - 1; index++) {
+      String[] higherPackages =
+          PARTITION_PACKAGES_FROM_BOTTOM.stream()
+              .skip(index + 1)
+              .map(name -> getPackage("partition." + name))
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage(getPackage("partition." + PARTITION_PACKAGES_FROM_BOTTOM.get(index)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(higherPackages)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void runningPartitionsDependOnNoRecoveryCode() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.curie.partition.*..")
+        .and()
+        .resideOutsideOfPackage("io.curie.partition.recovery")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.curie.partition.recovery")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyReplicasApplyCommands() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "io.curie.partition", "io.curie.partition.state", "io.curie.partition.recovery")
+        .should()
+        .dependOnClassesThat()
+        .haveSimpleName("CommandApplier")
+        .check(CLASSES);
+  }
+
+  @Test
+  void shardsReachNoLeaderDirectly() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.curie.partition..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.curie.partition.leader", "io.curie.partition.heal")
+        .check(CLASSES);
   }
 
   @Test

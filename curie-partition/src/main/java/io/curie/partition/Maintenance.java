@@ -8,7 +8,7 @@ import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.purge.FormerValues;
-import io.curie.partition.state.SalvagedState;
+import io.curie.partition.recovery.SalvagedState;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

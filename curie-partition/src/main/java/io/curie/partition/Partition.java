@@ -3,9 +3,11 @@ package io.curie.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.history.HistoryView;
-import io.curie.partition.leader.BatchLeader;
-import io.curie.partition.leader.LockWaiters;
-import io.curie.partition.leader.WriteHolds;
+import io.curie.partition.propose.BatchLeader;
+import io.curie.partition.propose.LockWaiters;
+import io.curie.partition.propose.WriteHolds;
+import io.curie.partition.read.Freshness;
+import io.curie.partition.read.ReadGate;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FeedEpochs;
@@ -24,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Partition extends RecordSource {
   /** Makes {@link #awaitEpoch} wait for {@link Freshness#CURRENT}. */
-  long CURRENT_EPOCH = Long.MAX_VALUE;
+  long CURRENT_EPOCH = ReadGate.CURRENT_EPOCH;
 
   /**
    * Like {@link #CURRENT_EPOCH}, for a read of records but not of postings or lists. It need not
    * wait for a running admission, because it merges the keys that it reads.
    */
-  long CURRENT_RECORDS = CURRENT_EPOCH - 1;
+  long CURRENT_RECORDS = ReadGate.CURRENT_RECORDS;
 
   boolean isLeader();
 

@@ -17,11 +17,11 @@ import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.SweepPacer;
 import io.curie.partition.purge.FormerValues;
 import io.curie.partition.purge.Purger;
+import io.curie.partition.recovery.SalvagedState;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.scrub.ScrubDigest;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.PlanPool;
-import io.curie.partition.state.SalvagedState;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
@@ -98,7 +98,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   private void runPeriodicTasks(Consumer<Boolean> purgeListener) {
-    replicas.values().forEach(PartitionReplica::runPeriodicTasks);
+    replicas.values().forEach(replica -> replica.getLeadership().runPeriodicTasks());
     List<StagedRowsView> rows =
         replicas.values().stream()
             .filter(PartitionReplica::isIntact)
@@ -112,19 +112,22 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   private void updateLeaders() {
-    replicas.values().forEach(PartitionReplica::updateLeader);
+    replicas.values().forEach(replica -> replica.getLeadership().updateLeader());
   }
 
   private void learnEpoch(Epoch epoch) {
     services.snapshots().closeEndedSnapshots();
-    replicas.values().forEach(replica -> replica.learnEpoch(epoch));
+    replicas.values().forEach(replica -> replica.getLeadership().learnEpoch(epoch));
     // The second half leaves a busy shard the time to commit them before its report.
     services
         .environment()
         .scheduler()
         .schedule(
             services.epochs().getGrantDuration().dividedBy(2),
-            () -> replicas.values().forEach(PartitionReplica::proposeDelayedCommands));
+            () ->
+                replicas
+                    .values()
+                    .forEach(replica -> replica.getLeadership().proposeDelayedCommands()));
   }
 
   /** Creates the state machine of the partition that {@code group} replicates. */
@@ -158,7 +161,8 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   @Override
   public @Nullable Partition get(int partition) {
-    return findReplica(partition);
+    PartitionReplica replica = findReplica(partition);
+    return replica == null ? null : replica.getPartition();
   }
 
   private @Nullable PartitionReplica findReplica(int partition) {
@@ -187,7 +191,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
 
   public void receive(Address sender, PartitionMessage message) {
     PartitionReplica replica = findReplica(message.partition());
-    if ((replica == null || !replica.receive(sender, message))
+    if ((replica == null || !replica.getLeadership().receive(sender, message))
         && message instanceof Status status
         && status.hopCount() < MAX_HOP_COUNT
         && services.directory().hasLayout()) {
@@ -237,7 +241,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
               if (replica == null) {
                 callback.accept(false);
               } else {
-                replica.stageRestoredChunk(chunk, callback);
+                replica.getLeadership().stageRestoredChunk(chunk, callback);
               }
             });
   }
@@ -260,7 +264,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   @Override
   public VersionVector getVersion() {
     return replicas.values().stream()
-        .map(PartitionReplica::getVersion)
+        .map(replica -> replica.getState().getVersion())
         .reduce(VersionVector.EMPTY, VersionVector::max);
   }
 
@@ -277,7 +281,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     try {
       return isDetached
           ? replica.getSalvage().getDetachedWrites().readPage(after)
-          : replica.readSalvagePage(after);
+          : replica.getSalvage().readPage(after);
     } catch (StoreCorruptedException | UnreadableFileException _) {
       // A stopped replica writes nothing, so the node can serve the next salvage.
       damagedPartitions.add(partition);

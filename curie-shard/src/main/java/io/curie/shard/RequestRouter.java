@@ -7,7 +7,7 @@ import io.curie.crdt.ReadCache;
 import io.curie.multiraft.RoundListener;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
-import io.curie.partition.leader.BatchPriorities;
+import io.curie.partition.propose.BatchPriorities;
 import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;

@@ -78,7 +78,7 @@ final class SealChecker implements SimulatedNetwork.Observer {
 
   private static void checkVerdicts(Address source, ShardReport report) {
     for (PartitionProgress progress : report.progress()) {
-      if (progress.divergedActors().contains(report.actor())) {
+      if (progress.branches().divergedActors().contains(report.actor())) {
         throw new Violation(
             "verdict",
             "%s reports a rollback in partition=%d, but its site was never restored"

@@ -93,8 +93,8 @@ final class UpgradeDuringCommandTest implements ReplicaListener {
     openState();
     records.getStore().checkpoint(() -> {});
     openState();
-    assertThat(state.hasRemainingWork()).isTrue();
-    return state.continueCommand(() -> true);
+    assertThat(state.getApplier().hasRemainingWork()).isTrue();
+    return state.getApplier().continueCommand(() -> true);
   }
 
   private void openState() {

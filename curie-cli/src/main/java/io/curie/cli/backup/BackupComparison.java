@@ -6,7 +6,7 @@ import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.recovery.PartitionMetadata;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.AdminOperation;

@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.recovery.PartitionMetadata;
 import io.curie.records.KeyedRecord;
 import io.curie.server.PrivateFiles;
 import io.curie.support.Parallel;

@@ -111,7 +111,7 @@ final class Stages {
           new Rule("epochs", "ControlPlane", "Coordinator", "Epoch(Agent|Service|Tracker)"),
           new Rule(
               "streams",
-              "PartitionLeader",
+              "PartitionLeader|CatchUpLeader|ProgressReporter|CommandProposer",
               "Stream(Exchange|Sender|Receiver)",
               "PartitionReplicas",
               "StatusPacer"),

@@ -12,7 +12,7 @@ import io.curie.cli.api.Json;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.recovery.PartitionMetadata;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
 import java.io.IOException;

@@ -17,7 +17,9 @@ public record FullSyncStatus(int receivingCount, int indexPercent, int droppedCo
 
   /** Returns the status of the partitions that made {@code reports}. */
   public static FullSyncStatus sum(List<PartitionProgress> reports) {
-    return reports.stream().map(PartitionProgress::fullSync).reduce(NONE, FullSyncStatus::add);
+    return reports.stream()
+        .map(report -> report.catchUp().fullSync())
+        .reduce(NONE, FullSyncStatus::add);
   }
 
   private FullSyncStatus add(FullSyncStatus other) {

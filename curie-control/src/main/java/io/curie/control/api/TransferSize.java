@@ -16,7 +16,9 @@ public record TransferSize(long rowCount, long byteCount, long nextRowCount) {
 
   /** Returns the size in the partitions that made {@code reports}. */
   public static TransferSize sum(List<PartitionProgress> reports) {
-    return reports.stream().map(PartitionProgress::transferSize).reduce(NONE, TransferSize::add);
+    return reports.stream()
+        .map(report -> report.catchUp().transferSize())
+        .reduce(NONE, TransferSize::add);
   }
 
   private TransferSize add(TransferSize other) {

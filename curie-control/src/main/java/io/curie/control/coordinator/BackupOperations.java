@@ -4,7 +4,6 @@ import io.curie.control.api.AdminArguments;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
 import io.curie.control.coordinator.ControlCommand.SetIdleTimes;
 import io.curie.crdt.Actor;
@@ -113,7 +112,7 @@ final class BackupOperations {
   @Nullable CatchUp planRestore() {
     return requestedRestore == null
             || isRestoreAbandoned()
-            || progress.listCurrent().stream().anyMatch(PartitionProgress::hasCatchUpState)
+            || progress.listCurrent().stream().anyMatch(report -> report.catchUp().hasState())
             || state.getEpoch().vector().covers(requestedRestore.vectorAfter())
         ? null
         : requestedRestore;

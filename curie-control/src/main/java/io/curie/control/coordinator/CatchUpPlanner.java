@@ -104,7 +104,7 @@ final class CatchUpPlanner {
     }
     if (catchUp.isAdmitted()) {
       // A listed restore is the only evidence on which a later coordinator could open the site.
-      return progress.allMatch(report -> report.appliedCatchUpId() == catchUp.id())
+      return progress.allMatch(report -> report.catchUp().appliedCatchUpId() == catchUp.id())
               && (!catchUp.isRestore() || state.getLayout().isOpen())
           ? null
           : catchUp;
@@ -275,7 +275,7 @@ final class CatchUpPlanner {
   }
 
   private boolean isStaged(CatchUp catchUp) {
-    return progress.allMatch(report -> report.stagedPinId() == catchUp.pinId());
+    return progress.allMatch(report -> report.catchUp().stagedPinId() == catchUp.pinId());
   }
 
   private boolean isPinLost(CatchUp catchUp) {
@@ -288,7 +288,7 @@ final class CatchUpPlanner {
 
   private boolean isReportedLost(CatchUp catchUp) {
     return progress.listCurrent().stream()
-        .anyMatch(report -> report.lostPinId() == catchUp.pinId());
+        .anyMatch(report -> report.catchUp().lostPinId() == catchUp.pinId());
   }
 
   /** Returns the round before {@code lost}, if this coordinator has seen it staged, or null. */

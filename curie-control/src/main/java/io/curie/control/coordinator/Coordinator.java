@@ -464,7 +464,7 @@ public final class Coordinator {
       progress.recordProgress(partitionProgress);
 
       hasWork |= partitionProgress.hasWork();
-      if (partitionProgress.divergedActors().contains(layout.actor())) {
+      if (partitionProgress.branches().divergedActors().contains(layout.actor())) {
         markRolledBack();
       }
     }

@@ -79,7 +79,7 @@ public final class CoordinatorClient {
 
   public void reportProgress(PartitionProgress progress) {
     unsentProgress.put(progress.partition(), progress);
-    if (progress.divergedActors().isEmpty()) {
+    if (progress.branches().divergedActors().isEmpty()) {
       scheduleReport();
     } else {
       // The coordinator exchanges epochs with the other branch until it has this report.

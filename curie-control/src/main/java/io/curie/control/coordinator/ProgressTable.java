@@ -1,8 +1,8 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.BranchProgress.PeerMatch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.PartitionProgress.OriginEpoch;
-import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
@@ -65,7 +65,7 @@ final class ProgressTable {
     reportNanos[partition] = clock.getMonotonicNanos();
     admissibleEpochs[partition] = admissibleEpochs[partition].max(progress.admissibleEpochs());
     catalogChanges.addAll(progress.catalogChanges());
-    for (PeerMatch match : progress.peerMatches()) {
+    for (PeerMatch match : progress.branches().peerMatches()) {
       VersionVector[] vectors =
           matchedEpochs.computeIfAbsent(match.peerActor(), _ -> createEmptyVectors());
       vectors[partition] = vectors[partition].max(match.epochs());
@@ -154,8 +154,9 @@ final class ProgressTable {
   boolean updateMatches() {
     boolean hasChanged = false;
     PartitionProgress first = reports[0];
-    for (int actor : first == null ? List.<Integer>of() : first.matchedActors()) {
-      if (!isMatched(actor) && allMatch(report -> report.matchedActors().contains(actor))) {
+    for (int actor : first == null ? List.<Integer>of() : first.branches().matchedActors()) {
+      if (!isMatched(actor)
+          && allMatch(report -> report.branches().matchedActors().contains(actor))) {
         matchedActors.add(actor);
         hasChanged = true;
       }
@@ -164,7 +165,8 @@ final class ProgressTable {
   }
 
   boolean hasDiverged(int actor) {
-    return listCurrent().stream().anyMatch(report -> report.divergedActors().contains(actor));
+    return listCurrent().stream()
+        .anyMatch(report -> report.branches().divergedActors().contains(actor));
   }
 
   boolean hasWork() {

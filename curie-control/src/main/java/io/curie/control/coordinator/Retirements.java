@@ -152,7 +152,7 @@ final class Retirements {
         .map(SiteLink::findLastUpdate)
         .filter(Objects::nonNull)
         .forEach(update -> actors.add(update.actor()));
-    progress.listCurrent().forEach(report -> actors.addAll(report.epochlessActors()));
+    progress.listCurrent().forEach(report -> actors.addAll(report.branches().epochlessActors()));
     actors.removeIf(actor -> Actor.getSite(actor) != site);
     actors.removeAll(state.getLayout().endedActors().retired());
     return Value.from(
@@ -302,7 +302,7 @@ final class Retirements {
     for (int actor : actors) {
       if (!layoutManager.getProposedLayout().endedActors().isFenced(actor)
           && progress.listCurrent().stream()
-              .anyMatch(report -> report.unfenceableActors().contains(actor))) {
+              .anyMatch(report -> report.branches().unfenceableActors().contains(actor))) {
         throw new CurieException(
             ErrorCode.NO_QUORUM,
             "the site is still merging writes of incarnation %x; repeat this".formatted(actor));

@@ -56,8 +56,8 @@ final class SourceSelector {
   boolean updateNeeds(List<PartitionProgress> reports) {
     Set<Integer> sites = exchange.listSitesBeyondGap();
     for (PartitionProgress report : reports) {
-      if (report.catchUpSourceSite() >= 0 && report.epoch() >= lastAdmittedEpoch) {
-        sites.add(report.catchUpSourceSite());
+      if (report.catchUp().sourceSite() >= 0 && report.epoch() >= lastAdmittedEpoch) {
+        sites.add(report.catchUp().sourceSite());
       }
     }
     for (SiteLink link : links) {

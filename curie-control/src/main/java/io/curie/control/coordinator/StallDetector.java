@@ -100,7 +100,7 @@ final class StallDetector {
     CatchUp catchUp = epoch.catchUp();
     if (catchUp != null && !catchUp.isAdmitted()) {
       List<Integer> incomplete =
-          progress.listPartitionsWithout(report -> report.catchUpFraction() >= 1);
+          progress.listPartitionsWithout(report -> report.catchUp().completedFraction() >= 1);
       if (!incomplete.isEmpty()) {
         return new Stall(Cause.CATCH_UP, incomplete);
       }

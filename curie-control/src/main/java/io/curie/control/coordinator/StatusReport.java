@@ -295,7 +295,7 @@ final class StatusReport {
         "backlog_bytes",
         view == null
             ? null
-            : view.progress().stream().mapToLong(PartitionProgress::backlogBytes).sum());
+            : view.progress().stream().mapToLong(report -> report.catchUp().backlogBytes()).sum());
     FullSyncStatus fullSync = view == null ? null : FullSyncStatus.sum(view.progress());
     description.put("change_index_percent", fullSync == null ? null : fullSync.indexPercent());
     description.put(
@@ -422,13 +422,13 @@ final class StatusReport {
 
   /** Returns the part of {@code catchUp}'s current state that one partition has completed. */
   private static double getFraction(CatchUp catchUp, PartitionProgress report) {
-    if (report.appliedCatchUpId() == catchUp.id()) {
+    if (report.catchUp().appliedCatchUpId() == catchUp.id()) {
       return 1;
     }
     boolean isOutdated =
-        report.stagedPinId() != 0
-            && (catchUp.isAdmitted() || report.stagedPinId() != catchUp.pinId());
-    return isOutdated ? 0 : report.catchUpFraction();
+        report.catchUp().stagedPinId() != 0
+            && (catchUp.isAdmitted() || report.catchUp().stagedPinId() != catchUp.pinId());
+    return isOutdated ? 0 : report.catchUp().completedFraction();
   }
 
   private String getSiteName(int site) {

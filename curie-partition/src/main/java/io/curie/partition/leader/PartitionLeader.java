@@ -1,24 +1,23 @@
 package io.curie.partition.leader;
 
-import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.PartitionProgress;
-import io.curie.control.api.TransferSize;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
-import io.curie.multiraft.ProposalListener;
-import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.catchup.CatchUpMessage.RowProbe;
-import io.curie.partition.catchup.CatchUpMessage.RowRequest;
-import io.curie.partition.catchup.CatchUpReceiver;
 import io.curie.partition.catchup.CatchUpSource;
-import io.curie.partition.catchup.ChunkProposer;
-import io.curie.partition.catchup.PlannedChunk;
-import io.curie.partition.catchup.StagedRows;
-import io.curie.partition.catchup.StagedRowsView;
-import io.curie.partition.catchup.StepProposer;
+import io.curie.partition.epoch.EpochGrant;
+import io.curie.partition.epoch.EpochHolds;
+import io.curie.partition.epoch.Sealer;
+import io.curie.partition.heal.CatchUpLeader;
 import io.curie.partition.history.HistoryMessage;
+import io.curie.partition.propose.BatchLeader;
+import io.curie.partition.propose.CommandProposer;
+import io.curie.partition.propose.DelayedCommands;
+import io.curie.partition.propose.LockWaiters;
+import io.curie.partition.propose.PendingWrite;
+import io.curie.partition.propose.ProposalQueue;
+import io.curie.partition.propose.RestartDetector;
+import io.curie.partition.propose.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.EarlyPlanner;
@@ -30,37 +29,29 @@ import io.curie.partition.stream.BatchPart;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
-import io.curie.protocol.ErrorCode;
-import io.curie.protocol.Partitioner;
-import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One period of a replica's leadership: it decides what enters the partition's log, and speaks for
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
-public final class PartitionLeader implements ChunkProposer.Host {
-
-  static final Failure DISK_FULL =
-      new Failure(ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space");
-
+public final class PartitionLeader {
   private final LeaderServices services;
   private final Group<Optional<ApplyResult>> group;
   private final PartitionView state;
-  private final CatchUpSource catchUpSource;
+  private final CommandProposer proposer;
+  private final CatchUpLeader catchUp;
+  private final ProgressReporter reporter;
   private final StreamExchange streams;
   private final BranchMatcher branchMatcher;
   private final Sealer sealer;
-  private final CatalogChangeTracker catalogChanges;
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
   private final HistoryLeader history;
-  private final StepProposer stepProposer;
   private final Runnable update;
   private final WriteHolds writeHolds;
   private final ProposalQueue proposals;
@@ -69,18 +60,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final BatchLeader batches;
   private Epoch latestEpoch;
   private long proposedEpoch;
-  private @Nullable CatchUpReceiver catchUp;
-
-  /** The catch-up that the state last held. The latest epoch may already have aborted it. */
-  private long lastCatchUpId;
-
-  private @Nullable PartitionProgress reportedProgress;
   private List<VersionVector> lastPruning = List.of();
-
-  /** Whether a batch kept the last report from releasing its epoch. */
-  private boolean isReleaseWithheld;
-
-  private boolean isClosed;
 
   public PartitionLeader(
       LeaderServices services,
@@ -95,16 +75,22 @@ public final class PartitionLeader implements ChunkProposer.Host {
     this.services = services;
     this.group = group;
     this.state = state;
-    this.catchUpSource = catchUpSource;
     this.latestEpoch = latestEpoch;
+    proposer = new CommandProposer(group);
     proposedEpoch = state.getEpochNumber();
-    lastCatchUpId = state.getRows().getCatchUpId();
     update = services.environment().scheduler().createTrigger(this::update);
     writeHolds = new WriteHolds(services.environment().scheduler());
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
     proposals =
         new ProposalQueue(
-            services, group, state, planner, grant, restartDetector, this::proposeAdvance);
+            services.environment(),
+            services.epochs(),
+            group,
+            state,
+            planner,
+            grant,
+            restartDetector,
+            this::proposeAdvance);
 
     epochHolds = new EpochHolds(grant, state.getBatches(), this::updateIfReleased);
     batches =
@@ -120,18 +106,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     delayedCommands =
         new DelayedCommands(
             services.environment().tuning().getSmallRunBytes(), () -> !isReleased(), this::propose);
-    catalogChanges = new CatalogChangeTracker(state.getDeltas());
-
-    stepProposer = new StepProposer(state.getRows(), this::proposeStep);
-    var floorArchive =
-        new FloorArchive(
-            services.environment(),
-            group.getId(),
-            (command, callback) ->
-                write(
-                    new PendingWrite(
-                        EncodedWrite.of(command), Long.MAX_VALUE, Long.MAX_VALUE, callback)));
-    floorPruner = new FloorPruner(services, group, state, floorArchive);
+    floorPruner = new FloorPruner(services, group, state, createFloorArchive());
     branchMatcher =
         new BranchMatcher(
             services.environment().clock(),
@@ -155,13 +130,46 @@ public final class PartitionLeader implements ChunkProposer.Host {
             this::proposeDeltas,
             branchMatcher);
     history = new HistoryLeader(services, group, state, streams, () -> this.latestEpoch);
+    catchUp =
+        new CatchUpLeader(
+            services.environment(),
+            services.work(),
+            services.records(),
+            group,
+            state,
+            catchUpSource,
+            streams,
+            proposer);
+    reporter =
+        new ProgressReporter(
+            services.epochs(),
+            group,
+            state,
+            grant,
+            epochHolds,
+            sealer,
+            proposals,
+            delayedCommands,
+            streams,
+            branchMatcher,
+            catchUp);
     services.statusPacer().addLeader(group.getId(), streams);
   }
 
+  private FloorArchive createFloorArchive() {
+    return new FloorArchive(
+        services.environment(),
+        group.getId(),
+        (command, callback) ->
+            write(
+                new PendingWrite(
+                    EncodedWrite.of(command), Long.MAX_VALUE, Long.MAX_VALUE, callback)));
+  }
+
   public void close() {
-    isClosed = true;
+    proposer.close();
     services.statusPacer().removeLeader(group.getId(), streams);
-    catchUpSource.closeSenders();
+    catchUp.close();
     streams.close();
     batches.close();
     history.close();
@@ -171,7 +179,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   public void write(PendingWrite write) {
     if (!group.hasDiskSpace()) {
-      write.complete(ApplyResult.reject(DISK_FULL));
+      write.complete(ApplyResult.reject(PendingWrite.DISK_FULL));
     } else if (!writeHolds.isEmpty() && write.command() instanceof EncodedWrite encoded) {
       writeHolds.runAfterHolds(encoded.readKey(), () -> proposals.addWrite(write));
     } else {
@@ -191,28 +199,13 @@ public final class PartitionLeader implements ChunkProposer.Host {
     return writeHolds;
   }
 
-  /** See {@link Maintenance#stageRestoredChunk}. */
+  /** See {@link CatchUpLeader#stageRestoredChunk}. */
   public void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
-    CatchUp listed = latestEpoch.catchUp();
-    Runnable reply = () -> callback.accept(state.getRows().hasStaged(chunk));
-    if (listed != null
-        && listed.isRestore()
-        && listed.id() == chunk.catchUpId()
-        && group.hasDiskSpace()
-        && !claimsUnwrittenDeltas(chunk)) {
-      propose(
-          new Command.StageRows(PlannedChunk.withoutPlans(chunk)).toBytes(),
-          _ -> reply.run(),
-          reply);
-    } else {
-      reply.run();
-    }
+    catchUp.stageRestoredChunk(latestEpoch, chunk, callback);
   }
 
-  private boolean claimsUnwrittenDeltas(RowChunk chunk) {
-    int actor = latestEpoch.actor();
-    return chunk.pinSequences() != null
-        && chunk.pinSequences().get(actor) > state.getDeltas().getAppliedSequences().get(actor);
+  public void propose(Command command) {
+    proposer.propose(command);
   }
 
   public void learnEpoch(Epoch epoch) {
@@ -254,11 +247,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       case StreamMessage.Status status -> streams.receiveStatus(status);
       case StreamMessage.Unavailable unavailable -> streams.receiveUnavailable(sender, unavailable);
       case HistoryMessage pull -> history.receive(sender, pull);
-      case RowRequest request -> catchUpSource.receive(sender, request);
-      case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
-      case RowProbe probe when catchUp != null && group.hasDiskSpace() -> catchUp.receive(probe);
-      case PinLost lost when catchUp != null -> catchUp.receive(lost);
-      default -> {}
+      default -> catchUp.receive(sender, message);
     }
     if (needsUpdate) {
       update.run();
@@ -269,9 +258,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
   public void recordApplied(Command command) {
     proposals.releaseWrites();
     floorPruner.sampleKeys(command);
-    boolean isReportDue = isReleased() && (reportedProgress == null || !reportedProgress.hasWork());
+    boolean isReportDue = isReleased() && !reporter.hasReportedWork();
     boolean isWrite = command instanceof Command.Write || command instanceof Command.Batch;
-    if (!isWrite || isReleaseWithheld || isReportDue || sealer.isWaitingForLog()) {
+    if (!isWrite || reporter.isReleaseWithheld() || isReportDue || sealer.isWaitingForLog()) {
       update.run();
     }
   }
@@ -284,10 +273,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
     proposals.releaseWrites();
     boolean isTurn = streams.sendHeartbeats(services.statusPacer());
-    catchUpSource.sendProbes(streams::getLink);
-    if (catchUp != null) {
-      catchUp.sendHeartbeat();
-    }
+    catchUp.sendHeartbeats();
     if (isTurn
         || state.getDeltas().getByteCount() > services.environment().tuning().backlogBytes()) {
       proposePruning();
@@ -297,7 +283,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
     floorPruner.poll(latestEpoch.actor(), streams);
     history.poll();
-    reportedProgress = null;
+    reporter.forgetReport();
     update.run();
   }
 
@@ -313,26 +299,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
   }
 
-  public void propose(Command command) {
-    if (!isClosed) {
-      group.propose(command.toBytes(), null);
-    }
-  }
-
-  @Override
-  public boolean hasUnmergedDeltas() {
-    return state.hasUnfinishedCommand();
-  }
-
-  @Override
-  public void proposeStage(PlannedChunk chunk, Runnable onApplied) {
-    propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {});
-  }
-
-  private void proposeStep(int keyCount, boolean isUrgent, Runnable onApplied) {
-    propose(new Command.ApplyRows(keyCount, isUrgent).toBytes(), _ -> onApplied.run(), () -> {});
-  }
-
   private void proposeDeltas(DeltaRun run, long branchId) {
     delayedCommands.addCommand(new Command.StageDeltas(run, branchId), run.getByteCount());
   }
@@ -346,26 +312,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
     }
   }
 
-  private void propose(
-      byte[] entry, Consumer<Optional<ApplyResult>> onApplied, Runnable onUnknown) {
-    if (isClosed) {
-      return;
-    }
-    group.propose(
-        entry,
-        new ProposalListener<>() {
-          @Override
-          public void onApplied(Optional<ApplyResult> result) {
-            onApplied.accept(result);
-          }
-
-          @Override
-          public void onUnknown() {
-            onUnknown.run();
-          }
-        });
-  }
-
   private void updateIfReleased() {
     if (isReleased()) {
       update.run();
@@ -374,132 +320,26 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   /** Acts on whatever changed in the current batch of events. */
   private void update() {
-    if (isClosed) {
+    if (proposer.isClosed()) {
       return;
     }
     Epoch sealed = sealer.poll(latestEpoch);
     if (sealed != null) {
       streams.seal(sealed);
     }
-    if (hasSupersededPredecessors()) {
+    if (reporter.hasSupersededPredecessors()) {
       streams.markSealsComplete();
     }
-    updateCatchUp();
+    catchUp.update(latestEpoch);
     streams.flush();
     // No epoch can start before the release, but a divergence must stop the merging at once.
     if (isReleased() || !branchMatcher.listDivergedActors().isEmpty()) {
-      reportProgress();
+      reporter.reportProgress(latestEpoch);
     }
   }
 
   /** Returns whether the shard has released the latest epoch. */
   private boolean isReleased() {
     return services.epochs().getReleasedEpoch() >= latestEpoch.number();
-  }
-
-  private void reportProgress() {
-    PartitionProgress progress = getProgress();
-    if (!progress.equals(reportedProgress)) {
-      reportedProgress = progress;
-      services.epochs().reportProgress(progress);
-    }
-    if (isReleaseWithheld && !epochHolds.isWithholdingRelease()) {
-      services.epochs().expediteReport();
-    }
-    isReleaseWithheld = epochHolds.isWithholdingRelease();
-  }
-
-  /** Returns whether this leader has sealed every epoch that its predecessors' reports affected. */
-  private boolean hasSupersededPredecessors() {
-    return grant.followsOwnRelease(sealer.getConfirmedEpoch());
-  }
-
-  private void updateCatchUp() {
-    StagedRowsView rows = state.getRows();
-    long pinId = rows.getTransfer().getPinId();
-    if (lastCatchUpId != 0
-        && lastCatchUpId != rows.getCatchUpId()
-        && lastCatchUpId != rows.getAppliedCatchUpId()) {
-      streams.restartStreams();
-    }
-    lastCatchUpId = rows.getCatchUpId();
-    if (catchUp != null && catchUp.getPinId() != pinId) {
-      catchUp = null;
-    }
-    CatchUp listed = latestEpoch.catchUp();
-    if (catchUp == null
-        && listed != null
-        && listed.pinId() == pinId
-        && isSourceConfigured(listed)) {
-      catchUp =
-          new CatchUpReceiver(
-              services.environment(),
-              services.work(),
-              group.getId(),
-              state.getDeltas(),
-              rows,
-              listed.isRestore() ? null : streams.getLink(listed.sourceSite()),
-              this);
-      catchUp.sendHeartbeat();
-    }
-    stepProposer.proposeBatch();
-  }
-
-  /** While a site is being added, an epoch may name it before this node is restarted. */
-  private boolean isSourceConfigured(CatchUp listed) {
-    return listed.isRestore()
-        || listed.sourceSite() < services.environment().cluster().sites().size();
-  }
-
-  private PartitionProgress getProgress() {
-    StagedRowsView rows = state.getRows();
-    VersionVector windowEpochs = streams.pollAdmissibleEpochs(latestEpoch);
-    // A further admission would make every later entry wait for the rest of the running one.
-    // A new leader would also combine it with one that is not in the log yet.
-    VersionVector admissibleEpochs =
-        proposals.pollAdmissionDelay()
-                || state.hasUnfinishedCommand()
-                || state.isChangedBy(latestEpoch)
-            ? VersionVector.EMPTY
-            : windowEpochs;
-    boolean hasWork =
-        state.getLastWriteEpoch() >= latestEpoch.number()
-            || streams.isAwaitingAdmission()
-            || delayedCommands.hasDeltas()
-            || epochHolds.hasWaiters()
-            || !hasSupersededPredecessors();
-    // The admission or the next round would run the remaining work ahead of all requests.
-    boolean isJoined =
-        rows.getPhase() == StagedRows.Phase.STAGED
-            && !rows.hasDeferredWork()
-            && !services.records().getIndexes().hasSpooledTags();
-    long releasedEpoch = Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch());
-    if (epochHolds.isWithholdingRelease()) {
-      releasedEpoch = Math.min(releasedEpoch, latestEpoch.number() - 1);
-    }
-    return new PartitionProgress(
-        group.getId(),
-        group.getTerm(),
-        latestEpoch.number(),
-        releasedEpoch,
-        admissibleEpochs,
-        hasWork,
-        rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
-        rows.getPhase() != StagedRows.Phase.IDLE,
-        isJoined ? rows.getTransfer().getPinId() : 0,
-        rows.getAppliedCatchUpId(),
-        catchUp != null && catchUp.isPinLost() ? catchUp.getPinId() : 0,
-        state.getDeltas().getByteCount(),
-        catchUp == null ? TransferSize.NONE : catchUp.getSize(),
-        catchUp == null ? 0 : catchUp.getCompletedFraction(),
-        state.getFullSyncStatus(),
-        branchMatcher.listDivergedActors(),
-        branchMatcher.listMatchedActors(),
-        streams.listUnfenceableActors(),
-        streams.listEpochlessActors(latestEpoch),
-        streams.listPeerMatches(latestEpoch.vector()),
-        group.getId() == Partitioner.SYSTEM_PARTITION
-            ? catalogChanges.listChanges(latestEpoch.vector(), admissibleEpochs)
-            : List.of());
   }
 }

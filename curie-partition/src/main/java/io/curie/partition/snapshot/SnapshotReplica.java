@@ -68,7 +68,7 @@ public final class SnapshotReplica implements RecordSource {
   /** Returns whether the record has been erased since the pin, up to the last read barrier. */
   public boolean isErased(RecordKey key) {
     if (!isClosed && liveState != null && liveState.mayHavePendingChange(key)) {
-      var _ = liveState.borrowRecord(key); // Merges an admitted erasure.
+      var _ = liveState.getMerger().borrowRecord(key); // Merges an admitted erasure.
     }
     return erasedKeys.contains(key);
   }

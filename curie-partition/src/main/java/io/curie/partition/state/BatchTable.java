@@ -183,7 +183,7 @@ public final class BatchTable {
     return intents.get(attempt);
   }
 
-  boolean isRestarted(WriteId attempt) {
+  public boolean isRestarted(WriteId attempt) {
     return restarts.containsKey(attempt);
   }
 
@@ -202,7 +202,7 @@ public final class BatchTable {
   }
 
   /** It extends the lifetime of an outcome, so only a command or a stopped replica may call it. */
-  Status getStatus(WriteId attempt) {
+  public Status getStatus(WriteId attempt) {
     if (intents.containsKey(attempt)) {
       return Status.PREPARED;
     }
@@ -235,7 +235,7 @@ public final class BatchTable {
   }
 
   /** Passes the key and the action of each write to {@code writeRunner}, which must run it. */
-  ApplyResult apply(BatchCommand command, BiConsumer<RecordKey, Runnable> writeRunner) {
+  public ApplyResult apply(BatchCommand command, BiConsumer<RecordKey, Runnable> writeRunner) {
     return switch (command) {
       case BatchCommand.Prepare(BatchIntent intent) -> prepareIntent(intent, writeRunner);
       case BatchCommand.Commit commit -> commitIntent(commit, writeRunner);

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 public record BranchHistory(List<Branch> branches) {
   public static final BranchHistory EMPTY = new BranchHistory(List.of());
 
-  static final InternalRecords<Branch> RECORDS =
+  public static final InternalRecords<Branch> RECORDS =
       new InternalRecords<>(
           "_branches",
           FieldPath.parse("branches"),
@@ -56,12 +56,12 @@ public record BranchHistory(List<Branch> branches) {
   public record Branch(long firstSequence, long id) {}
 
   /** Returns the key of one page of the history of {@code actor}. */
-  static RecordKey getKey(int actor, int pageIndex, int partition, int partitionCount) {
+  public static RecordKey getKey(int actor, int pageIndex, int partition, int partitionCount) {
     String prefix = pageIndex == 0 ? Integer.toString(actor) : actor + "/" + pageIndex;
     return KEYS.getUnchecked(new KeyPrefix(prefix, partitionCount)).get(partition);
   }
 
-  static int getActor(RecordKey key) {
+  public static int getActor(RecordKey key) {
     return Integer.parseInt(key.getKey().substring(0, key.getKey().indexOf('/')));
   }
 
@@ -70,7 +70,7 @@ public record BranchHistory(List<Branch> branches) {
   }
 
   /** Returns the mutation that appends {@code branch} to this page. A full one drops its first. */
-  Mutation append(Branch branch) {
+  public Mutation append(Branch branch) {
     List<Branch> kept = new ArrayList<>(branches);
     kept.add(branch);
     if (kept.size() > PAGE_SIZE) {
@@ -84,7 +84,7 @@ public record BranchHistory(List<Branch> branches) {
    *
    * @throws CurieException if one history no longer reaches back to the fork
    */
-  long findLastCommonSequence(BranchHistory other) {
+  public long findLastCommonSequence(BranchHistory other) {
     long commonStart = findLastCommonStart(other);
     if (!reachesFork(other)) {
       throw new CurieException(
@@ -99,7 +99,7 @@ public record BranchHistory(List<Branch> branches) {
   }
 
   /** Returns false if a release before format version 3 dropped the branches around the fork. */
-  boolean reachesFork(BranchHistory other) {
+  public boolean reachesFork(BranchHistory other) {
     return branches.isEmpty()
         || other.branches.isEmpty()
         || !(isTruncated() || other.isTruncated())
@@ -132,7 +132,7 @@ public record BranchHistory(List<Branch> branches) {
   }
 
   /** The result is random for the branches of format versions before 4. */
-  static boolean mayFollowRollback(long branchId) {
+  public static boolean mayFollowRollback(long branchId) {
     return (branchId & 1) != 0;
   }
 }

@@ -74,7 +74,7 @@ public final class BranchPages {
   }
 
   /** Returns the key of the first page that is not full. */
-  RecordKey getNextPageKey() {
+  public RecordKey getNextPageKey() {
     return nextPageKey;
   }
 }

@@ -16,11 +16,11 @@ import java.util.function.Consumer;
  * with further increments, its salvage must subtract what was removed.
  */
 public final class FloorArchive {
-  static final InternalRecords<PrunedFloor> RECORDS =
+  public static final InternalRecords<PrunedFloor> RECORDS =
       new InternalRecords<>(
           "_floors", FieldPath.parse("floors"), PrunedFloor::encode, PrunedFloor::decode);
 
-  static final int FLOORS_PER_RECORD = 1024;
+  public static final int FLOORS_PER_RECORD = 1024;
 
   private final Environment environment;
   private final int partition;

@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  * A table of a partition's own metadata. Each record holds an encoded list in {@code field}, and
  * reaches other sites and backups in order with the partition's other deltas.
  */
-record InternalRecords<T>(
+public record InternalRecords<T>(
     String table,
     FieldPath field,
     BiConsumer<T, ByteWriter> encoder,
     Function<ByteReader, T> decoder) {
 
   /** Returns the first key of the form {@code prefix/N} that belongs to {@code partition}. */
-  RecordKey findKey(String prefix, int partition, int partitionCount) {
+  public RecordKey findKey(String prefix, int partition, int partitionCount) {
     for (int suffix = 0; ; suffix++) {
       String key = prefix + "/" + suffix;
       if (Partitioner.getPartition(table, key, partitionCount) == partition) {
@@ -52,16 +52,16 @@ record InternalRecords<T>(
     return List.copyOf(keys.values());
   }
 
-  boolean contains(RecordKey key) {
+  public boolean contains(RecordKey key) {
     return key.getTable().equals(table);
   }
 
   /** Returns whether all keys of this table sort before {@code key}. */
-  boolean precedes(RecordKey key) {
+  public boolean precedes(RecordKey key) {
     return key.getTable().compareTo(table) > 0;
   }
 
-  List<T> readList(CrdtRecord record) {
+  public List<T> readList(CrdtRecord record) {
     Value text = findValue(record);
     return text == null ? List.of() : openText(text).readList(decoder);
   }
@@ -104,15 +104,15 @@ record InternalRecords<T>(
   }
 
   /** Returns the list in the field {@code name} of the same records. */
-  InternalRecords<T> withField(String name) {
+  public InternalRecords<T> withField(String name) {
     return new InternalRecords<>(table, FieldPath.parse(name), encoder, decoder);
   }
 
-  Mutation createMutation(List<T> elements) {
+  public Mutation createMutation(List<T> elements) {
     return Mutation.of(setList(Update.builder(), elements).build());
   }
 
-  Update.Builder setList(Update.Builder update, List<T> elements) {
+  public Update.Builder setList(Update.Builder update, List<T> elements) {
     return update.set(field, encodeText(new ByteWriter().writeList(elements, encoder)));
   }
 }

@@ -288,7 +288,9 @@ final class LocalWrites {
     List<Delta> written = evaluation.deltas();
     if (!written.isEmpty()) {
       written.forEach(delta -> rows.recordDelta(key, delta.getDot()));
-      if (state.applyDeltas(key, before, Delta.withoutHistory(written), evaluation.change())) {
+      if (state
+          .getMerger()
+          .applyDeltas(key, before, Delta.withoutHistory(written), evaluation.change())) {
         state.getFeed().append(key);
       }
       if (written.getLast().isHistory()) {

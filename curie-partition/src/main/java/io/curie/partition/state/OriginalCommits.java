@@ -13,13 +13,13 @@ import java.util.List;
  * timestamps. If a rolled-back site repeats such a commit, a rejoin finds the original here; see
  * {@link RepeatedCommits}. They are stored in a ring of pages in {@link RestartedCommit#RECORDS}.
  */
-final class OriginalCommits {
+public final class OriginalCommits {
   static final int COMMITS_PER_PAGE = 32;
   static final int PAGE_COUNT = 512;
 
   /** The first delta of the commit of an attempt, in one partition. */
   @Encoded
-  record Commit(@Encoded.Fixed long attemptHash, long firstSequence) {}
+  public record Commit(@Encoded.Fixed long attemptHash, long firstSequence) {}
 
   private static final InternalRecords<Commit> PAGES =
       new InternalRecords<>(
@@ -42,11 +42,11 @@ final class OriginalCommits {
         /* clearsSet= */ index % COMMITS_PER_PAGE == 0);
   }
 
-  static List<Commit> readPage(CrdtRecord page) {
+  public static List<Commit> readPage(CrdtRecord page) {
     return PAGES.readSet(page);
   }
 
-  static long hashAttempt(WriteId attempt) {
+  public static long hashAttempt(WriteId attempt) {
     var writer = new ByteWriter();
     attempt.encode(writer);
     return Hashing.murmur3_128().hashBytes(writer.toByteArray()).asLong();

@@ -14,13 +14,13 @@ import io.curie.protocol.FieldPath;
  * @param commonSequence the last delta before the first such restart
  */
 @Encoded
-record RestartedCommit(
+public record RestartedCommit(
     WriteId attempt,
     @Encoded.Fixed int actor,
     long commonSequence,
     long firstSequence,
     long lastSequence) {
-  static final InternalRecords<RestartedCommit> RECORDS =
+  public static final InternalRecords<RestartedCommit> RECORDS =
       new InternalRecords<>(
           "_batches",
           FieldPath.parse("commits"),
@@ -28,7 +28,7 @@ record RestartedCommit(
           RestartedCommitCodec::decode);
 
   /** A second field of the same records; see {@link RepeatedEntries#listFingerprints}. */
-  static final InternalRecords<Long> FINGERPRINTS =
+  public static final InternalRecords<Long> FINGERPRINTS =
       new InternalRecords<>(
           RECORDS.table(),
           FieldPath.parse("fingerprints"),
@@ -36,7 +36,7 @@ record RestartedCommit(
           ByteReader::readLong);
 
   /** Returns the sequence of the delta that stores this object, directly after the batch's. */
-  long getRecordSequence() {
+  public long getRecordSequence() {
     return lastSequence + 1;
   }
 }

@@ -1,9 +1,9 @@
 package io.curie.partition.stream;
 
 import com.google.common.collect.Iterables;
+import io.curie.control.api.BranchProgress;
+import io.curie.control.api.BranchProgress.PeerMatch;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.PartitionProgress;
-import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryIndex;
@@ -193,7 +193,7 @@ public final class StreamExchange {
     return collect(receiver -> receiver.pollAdmissibleEpoch(latest, links));
   }
 
-  /** Returns {@link PartitionProgress#epochlessActors}. */
+  /** Returns {@link BranchProgress#epochlessActors}. */
   public List<Integer> listEpochlessActors(Epoch latest) {
     List<Integer> actors = new ArrayList<>();
     VersionVector sequences = deltas.getAppliedSequences();
@@ -206,7 +206,7 @@ public final class StreamExchange {
     return actors;
   }
 
-  /** Returns {@link PartitionProgress#unfenceableActors}. */
+  /** Returns {@link BranchProgress#unfenceableActors}. */
   public List<Integer> listUnfenceableActors() {
     List<Integer> actors = new ArrayList<>();
     receivers.forEach(
@@ -218,7 +218,7 @@ public final class StreamExchange {
     return actors;
   }
 
-  /** Returns {@link PartitionProgress#peerMatches}, without those that {@code admitted} covers. */
+  /** Returns {@link BranchProgress#peerMatches}, without those that {@code admitted} covers. */
   public List<PeerMatch> listPeerMatches(VersionVector admitted) {
     List<PeerMatch> matches = new ArrayList<>();
     for (PeerLink link : links) {

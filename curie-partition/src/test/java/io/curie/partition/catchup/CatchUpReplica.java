@@ -46,9 +46,9 @@ final class CatchUpReplica implements ReplicaListener {
   }
 
   void applyCommand(Command command) {
-    state.apply(command);
-    if (state.hasRemainingWork()) {
-      state.continueCommand(() -> true);
+    state.getApplier().apply(command);
+    if (state.getApplier().hasRemainingWork()) {
+      state.getApplier().continueCommand(() -> true);
     }
   }
 

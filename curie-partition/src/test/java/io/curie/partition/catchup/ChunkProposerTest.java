@@ -47,7 +47,7 @@ final class ChunkProposerTest implements ChunkProposer.Host, ReplicaListener, Cl
             List.of(),
             List.of(),
             0);
-    state.apply(new Command.Advance(epoch, false));
+    state.getApplier().apply(new Command.Advance(epoch, false));
     var work = new WorkScheduler(this, scheduler, () -> false);
     var proposer = new ChunkProposer(work, this, state.getRows(), () -> {});
 
@@ -55,7 +55,7 @@ final class ChunkProposerTest implements ChunkProposer.Host, ReplicaListener, Cl
       hasUnmergedDeltas = index == 2;
       proposer.addChunk(createChunk(index));
       scheduler.runTasks();
-      state.apply(new Command.StageRows(proposedChunks.getLast()));
+      state.getApplier().apply(new Command.StageRows(proposedChunks.getLast()));
     }
 
     assertThat(proposedChunks).extracting(PlannedChunk::planTime).containsExactly(0L, 1L, 1L, 3L);

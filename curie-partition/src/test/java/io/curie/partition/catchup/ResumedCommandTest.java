@@ -70,7 +70,7 @@ final class ResumedCommandTest implements ReplicaListener {
     assertThat(state.mayHavePendingChange(getKey(90))).isTrue();
     assertThat(state.getRecord(getKey(90)).isPresent()).isTrue();
     restart();
-    assertThat(state.continueCommand(() -> true)).isEqualTo(99);
+    assertThat(state.getApplier().continueCommand(() -> true)).isEqualTo(99);
     verifyRecords(100);
   }
 
@@ -83,9 +83,9 @@ final class ResumedCommandTest implements ReplicaListener {
     VersionVector sequences = state.getDeltas().getAppliedSequences();
     var pruning = new Command.PruneBacklog(sequences, sequences);
 
-    assertThat(state.mayOvertake(pruning.toBytes())).isTrue();
-    state.apply(pruning);
-    state.continueCommand(() -> true);
+    assertThat(state.getApplier().mayOvertake(pruning.toBytes())).isTrue();
+    state.getApplier().apply(pruning);
+    state.getApplier().continueCommand(() -> true);
 
     verifyRecords(100);
     assertThat(state.getDeltas().getByteCount()).isZero();
@@ -98,8 +98,8 @@ final class ResumedCommandTest implements ReplicaListener {
     }
     advance(1, 1, List.of(), null);
 
-    while (state.hasRemainingWork()) {
-      assertThat(state.continueCommand(() -> false)).isEqualTo(2);
+    while (state.getApplier().hasRemainingWork()) {
+      assertThat(state.getApplier().continueCommand(() -> false)).isEqualTo(2);
     }
   }
 
@@ -111,7 +111,7 @@ final class ResumedCommandTest implements ReplicaListener {
     advance(1, 1, List.of(), null);
     restart();
 
-    assertThat(state.continueCommand(() -> true)).isEqualTo(29_000);
+    assertThat(state.getApplier().continueCommand(() -> true)).isEqualTo(29_000);
 
     assertThat(state.readChanges(0, 30_000))
         .isEqualTo(IntStream.rangeClosed(1, 28_800).mapToObj(id -> getKey(id % 28_800)).toList());
@@ -123,14 +123,14 @@ final class ResumedCommandTest implements ReplicaListener {
       stageDelta(createSmallDelta(sequence), 1);
     }
     advance(1, 1, List.of(), null);
-    state.continueCommand(() -> true);
+    state.getApplier().continueCommand(() -> true);
     var pruning =
         new Command.PruneBacklog(VersionVector.EMPTY, state.getDeltas().getAppliedSequences());
     long startCount = store.getWriteCount();
 
-    state.apply(pruning);
+    state.getApplier().apply(pruning);
     assertThat(store.getWriteCount() - startCount).isLessThan(20_000);
-    state.apply(pruning);
+    state.getApplier().apply(pruning);
     assertThat(store.getWriteCount() - startCount).as("the indexed keys").isEqualTo(22_000);
   }
 
@@ -140,12 +140,12 @@ final class ResumedCommandTest implements ReplicaListener {
     var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, empty, empty);
     stageDelta(1, 1);
     advance(1, 0, List.of(), catchUp);
-    state.apply(new Command.StageVersion1Rows(createChunk(3)));
+    state.getApplier().apply(new Command.StageVersion1Rows(createChunk(3)));
 
     advance(2, 1, List.of(), catchUp);
     advance(
         3, 2, List.of(), new CatchUp(CATCH_UP_ID, 1, 3, createVector(2, 1), createVector(3, 2)));
-    state.apply(new Command.ApplyRows(24, false));
+    state.getApplier().apply(new Command.ApplyRows(24, false));
 
     assertThat(state.getRows().getPhase()).isEqualTo(StagedRows.Phase.IDLE);
     verifyRecords(3);
@@ -172,19 +172,19 @@ final class ResumedCommandTest implements ReplicaListener {
 
   private void stageChunk(VersionVector sequences, RecordKey after, Position end, byte[] rows) {
     var chunk = new RowChunk(0, CATCH_UP_ID, CATCH_UP_ID, 0, sequences, after, end, 0, rows);
-    state.apply(new Command.StageRows(PlannedChunk.withoutPlans(chunk)));
+    state.getApplier().apply(new Command.StageRows(PlannedChunk.withoutPlans(chunk)));
   }
 
   @Test
   void committedStepsOfCatchUpRunInPartsAcrossRestarts() {
     VersionVector empty = VersionVector.EMPTY;
     advance(1, 0, List.of(), new CatchUp(CATCH_UP_ID, 1, 0, empty, empty));
-    state.apply(new Command.StageRows(PlannedChunk.withoutPlans(createChunk(40))));
+    state.getApplier().apply(new Command.StageRows(PlannedChunk.withoutPlans(createChunk(40))));
     finishWithRestarts();
     advance(
         2, 1, List.of(), new CatchUp(CATCH_UP_ID, 1, 2, createVector(1, 0), createVector(2, 1)));
 
-    state.apply(new Command.ApplyRows(96, false));
+    state.getApplier().apply(new Command.ApplyRows(96, false));
     finishWithRestarts();
 
     assertThat(state.getRows().getPhase()).isEqualTo(StagedRows.Phase.IDLE);
@@ -252,11 +252,11 @@ final class ResumedCommandTest implements ReplicaListener {
   }
 
   private void finishWithRestarts() {
-    assertThat(state.hasRemainingWork()).isTrue();
-    while (state.hasRemainingWork()) {
+    assertThat(state.getApplier().hasRemainingWork()).isTrue();
+    while (state.getApplier().hasRemainingWork()) {
       assertThat(store.getBufferedBytes()).isLessThan(2 << 20);
       restart();
-      state.continueCommand(() -> false);
+      state.getApplier().continueCommand(() -> false);
     }
   }
 
@@ -285,17 +285,21 @@ final class ResumedCommandTest implements ReplicaListener {
     var entry = new ByteWriter().writeVarLong(epoch).writeVarLong(epoch);
     key.encode(entry);
     delta.encode(entry);
-    state.apply(
-        new Command.StageDeltas(
-            new DeltaRun(REMOTE_ACTOR, delta.getDot().sequence(), List.of(entry.toByteArray())),
-            0));
+    state
+        .getApplier()
+        .apply(
+            new Command.StageDeltas(
+                new DeltaRun(REMOTE_ACTOR, delta.getDot().sequence(), List.of(entry.toByteArray())),
+                0));
   }
 
   private void advance(long number, long remoteEpoch, List<Pin> pins, CatchUp catchUp) {
     VersionVector vector = createVector(number, remoteEpoch);
-    state.apply(
-        new Command.Advance(
-            new Epoch(number, ACTOR, vector, pins, catchUp, List.of(), List.of(), 0), false));
+    state
+        .getApplier()
+        .apply(
+            new Command.Advance(
+                new Epoch(number, ACTOR, vector, pins, catchUp, List.of(), List.of(), 0), false));
   }
 
   private void verifyRecords(int recordCount) {

@@ -60,7 +60,7 @@ final class AdmissionMemoryTest implements ReplicaListener {
   void loggedAdmissionStaysWithinTheBoundAcrossRestarts(int deltaCount, int keyCount) {
     stageDeltas(deltaCount, keyCount);
 
-    state.apply(createAdvance());
+    state.getApplier().apply(createAdvance());
     finishMerge();
 
     assertThat(state.getChangePosition()).as("the feed's entries").isEqualTo(keyCount);
@@ -79,12 +79,12 @@ final class AdmissionMemoryTest implements ReplicaListener {
   @Test
   void readAndScanMergeOnlyTheirKeys() {
     stageDeltas(4000, 3000);
-    state.apply(createAdvance());
+    state.getApplier().apply(createAdvance());
     List<RecordKey> keys = List.copyOf(expectedRecords.keySet());
 
     assertThat(state.getRecord(keys.getLast()).getDigest())
         .isEqualTo(expectedRecords.lastEntry().getValue().getDigest());
-    assertThat(state.scanRecords(store, "cases", keys.get(9), 5).records())
+    assertThat(state.getMerger().scanRecords(store, "cases", keys.get(9), 5).records())
         .map(keyed -> keyed.key())
         .isEqualTo(keys.subList(10, 15));
 
@@ -95,8 +95,8 @@ final class AdmissionMemoryTest implements ReplicaListener {
   void keysAndHistoryOfALargeAdmissionAreListedInHiddenParts() {
     List<RecordKey> expectedFeed = stageRecordedWrites(4000, 3000);
 
-    state.apply(createAdvance());
-    for (int stepCount = 1; state.hasRemainingWork(); stepCount++) {
+    state.getApplier().apply(createAdvance());
+    for (int stepCount = 1; state.getApplier().hasRemainingWork(); stepCount++) {
       assertThat(store.getBufferedBytes()).isLessThan(1 << 20);
       assertThat(state.getChangePosition())
           .isEqualTo(state.getVersion().covers(VECTOR) ? expectedFeed.size() : 0);
@@ -105,7 +105,7 @@ final class AdmissionMemoryTest implements ReplicaListener {
       } else if (store.getBufferedBytes() > TUNING.checkpointBytes()) {
         checkpoint();
       }
-      state.continueCommand(() -> false);
+      state.getApplier().continueCommand(() -> false);
     }
 
     assertThat(state.readChanges(0, 10_000)).isEqualTo(expectedFeed);
@@ -146,7 +146,7 @@ final class AdmissionMemoryTest implements ReplicaListener {
     delta.encode(entry);
     Dot dot = delta.getDot();
     var run = new DeltaRun(dot.actor(), dot.sequence(), List.of(entry.toByteArray()));
-    state.apply(new Command.StageDeltas(run, 0));
+    state.getApplier().apply(new Command.StageDeltas(run, 0));
   }
 
   @Override
@@ -199,8 +199,8 @@ final class AdmissionMemoryTest implements ReplicaListener {
   }
 
   private void finishMerge() {
-    assertThat(state.hasRemainingWork()).isTrue();
-    for (int stepCount = 1; state.hasRemainingWork(); stepCount++) {
+    assertThat(state.getApplier().hasRemainingWork()).isTrue();
+    for (int stepCount = 1; state.getApplier().hasRemainingWork(); stepCount++) {
       if (Integer.bitCount(stepCount) == 1) {
         assertThat(HeapEstimator.estimateBytes(state)).isLessThan(MAX_HEAP_BYTES);
         state.trimBacklog(state.getDeltas().getAppliedSequences());
@@ -208,7 +208,7 @@ final class AdmissionMemoryTest implements ReplicaListener {
       } else if (store.getBufferedBytes() > TUNING.checkpointBytes()) {
         checkpoint();
       }
-      state.continueCommand(() -> false);
+      state.getApplier().continueCommand(() -> false);
     }
     expectedRecords.forEach(
         (key, record) ->

@@ -41,9 +41,11 @@ final class BatchTableTest implements ReplicaListener {
   @BeforeEach
   void startEpoch() {
     VersionVector vector = VersionVector.EMPTY.with(ACTOR, 1);
-    state.apply(
-        new Command.Advance(
-            new Epoch(1, ACTOR, vector, List.of(), null, List.of(), List.of(), 0), false));
+    state
+        .getApplier()
+        .apply(
+            new Command.Advance(
+                new Epoch(1, ACTOR, vector, List.of(), null, List.of(), List.of(), 0), false));
   }
 
   @Test
@@ -53,7 +55,7 @@ final class BatchTableTest implements ReplicaListener {
     assertThat(write(KEY, Mutation.DELETE)).isEqualTo(new ApplyResult.Locked(KEY));
 
     run(new BatchCommand.Commit(ATTEMPT, /* isDecided= */ false));
-    IntStream.range(0, 3).forEach(_ -> state.apply(new Command.RotateIdempotency()));
+    IntStream.range(0, 3).forEach(_ -> state.getApplier().apply(new Command.RotateIdempotency()));
     reopenState();
 
     assertThat(run(new BatchCommand.Probe(ATTEMPT))).isEqualTo(ACKNOWLEDGED);
@@ -93,7 +95,7 @@ final class BatchTableTest implements ReplicaListener {
       attempt = WriteId.of(ATTEMPT.group(), attemptNumber++, 0);
     } while (!prepareIncrements(attempt, KEY).equals(ACKNOWLEDGED));
 
-    state.apply(new Command.StartBranch(7, /* mayFollowRollback= */ true, false));
+    state.getApplier().apply(new Command.StartBranch(7, /* mayFollowRollback= */ true, false));
     assertThat(getFailure(run(new BatchCommand.Commit(attempt, /* isDecided= */ false))))
         .isEqualTo(BatchTable.RESTARTED);
     run(new BatchCommand.Commit(attempt, /* isDecided= */ true));
@@ -129,7 +131,7 @@ final class BatchTableTest implements ReplicaListener {
     WriteCommand faulty = createWrite(KEY, MALFORMED_REVERT);
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(getFailure(state.apply(new Command.Write(faulty, 1))).code())
+      assertThat(getFailure(state.getApplier().apply(new Command.Write(faulty, 1))).code())
           .isEqualTo(ErrorCode.INTERNAL);
       reopenState();
     }
@@ -183,7 +185,7 @@ final class BatchTableTest implements ReplicaListener {
   }
 
   private ApplyResult write(RecordKey key, Mutation mutation) {
-    return state.apply(new Command.Write(createWrite(key, mutation), 1));
+    return state.getApplier().apply(new Command.Write(createWrite(key, mutation), 1));
   }
 
   private ApplyResult prepareIncrements(RecordKey... keys) {
@@ -200,7 +202,7 @@ final class BatchTableTest implements ReplicaListener {
   }
 
   private ApplyResult run(BatchCommand command) {
-    return state.apply(Command.fromBytes(new Command.Batch(command).toBytes()));
+    return state.getApplier().apply(Command.fromBytes(new Command.Batch(command).toBytes()));
   }
 
   private static Response.Failure getFailure(ApplyResult result) {

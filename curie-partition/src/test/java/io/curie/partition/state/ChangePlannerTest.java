@@ -69,7 +69,7 @@ final class ChangePlannerTest implements ReplicaListener {
   @Test
   void retryIsDecodedButNotEvaluated() {
     byte[] entry = createEntry(createLargeUpdate());
-    assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
+    assertThat(state.getApplier().planCommand(entry, pool, () -> {})).isFalse();
     finishWrite(entry);
     byte[] retry = entry.clone();
     var planner = new ChangePlanner(records, 0, state::hasOutcome);
@@ -86,7 +86,7 @@ final class ChangePlannerTest implements ReplicaListener {
   void plannedRejectionChangesNothing() {
     writeUsesWorker(createLargeUpdate());
     byte[] entry = createEntry(Update.builder().increment("tags", 1).increment("count", 1));
-    assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
+    assertThat(state.getApplier().planCommand(entry, pool, () -> {})).isFalse();
 
     assertThat(finishWrite(entry)).isInstanceOf(ApplyResult.Rejected.class);
     assertThat(getCount()).isOne();
@@ -99,7 +99,7 @@ final class ChangePlannerTest implements ReplicaListener {
     var id = new WriteId(new WriteId.Group(1, 1, 0), writeCount++, 0);
     var write = new WriteCommand(KEY, new Mutation.Revert(plan, 1, "id"), null, id);
     byte[] entry = new Command.Write(write, 0).toBytes();
-    assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
+    assertThat(state.getApplier().planCommand(entry, pool, () -> {})).isFalse();
 
     assertThat(((ApplyResult.Rejected) finishWrite(entry)).error().getCode())
         .isEqualTo(ErrorCode.INTERNAL);
@@ -109,7 +109,7 @@ final class ChangePlannerTest implements ReplicaListener {
   @Test
   void indexThatIsBuiltDuringAPlanGetsTheWrite() {
     byte[] entry = createEntry(createLargeUpdate());
-    assertThat(state.planCommand(entry, pool, () -> {})).isFalse();
+    assertThat(state.getApplier().planCommand(entry, pool, () -> {})).isFalse();
     var index = new IndexDefinition("cases", "by_status", List.of(FieldPath.parse("status")));
     records.getIndexes().setDefinitions(List.of(index));
     assertThat(records.getIndexes().buildStep()).isTrue();
@@ -128,7 +128,7 @@ final class ChangePlannerTest implements ReplicaListener {
     admitLargeDelta();
     assertThat(writeUsesWorker(Update.builder().increment("count", 1))).isTrue();
 
-    assertThat(state.hasRemainingWork()).isFalse();
+    assertThat(state.getApplier().hasRemainingWork()).isFalse();
     assertThat(getCount()).isEqualTo(2);
   }
 
@@ -137,8 +137,8 @@ final class ChangePlannerTest implements ReplicaListener {
     admitLargeDelta();
     workerTasks.remove().run();
 
-    assertThat(state.continueCommand(() -> true, pool, () -> {})).isOne();
-    assertThat(state.hasRemainingWork()).isFalse();
+    assertThat(state.getApplier().continueCommand(() -> true, pool, () -> {})).isOne();
+    assertThat(state.getApplier().hasRemainingWork()).isFalse();
     assertThat(getCount()).isOne();
   }
 
@@ -153,17 +153,19 @@ final class ChangePlannerTest implements ReplicaListener {
       CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(REMOTE_ACTOR, sequence), 0).encode(entry);
       entries.add(entry.toByteArray());
     }
-    state.apply(new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, entries), 0));
+    state.getApplier().apply(new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, entries), 0));
     advance(2);
 
     var loadCount = new AtomicInteger();
     var mergedCounts =
         new ArrayList<>(
-            List.of(state.continueCommand(() -> true, pool, loadCount::incrementAndGet)));
-    while (state.hasRemainingWork()) {
+            List.of(
+                state.getApplier().continueCommand(() -> true, pool, loadCount::incrementAndGet)));
+    while (state.getApplier().hasRemainingWork()) {
       runStoreTasks();
       assertThat(loadCount).hasValue(mergedCounts.size());
-      mergedCounts.add(state.continueCommand(() -> true, pool, loadCount::incrementAndGet));
+      mergedCounts.add(
+          state.getApplier().continueCommand(() -> true, pool, loadCount::incrementAndGet));
     }
 
     assertThat(mergedCounts).containsExactly(0, 128, 128, 44);
@@ -194,23 +196,28 @@ final class ChangePlannerTest implements ReplicaListener {
     var entry = new ByteWriter().writeVarLong(2).writeVarLong(2);
     KEY.encode(entry);
     delta.encode(entry);
-    state.apply(
-        new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray())), 0));
+    state
+        .getApplier()
+        .apply(
+            new Command.StageDeltas(
+                new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray())), 0));
     advance(2);
-    assertThat(state.continueCommand(() -> true, pool, () -> {})).isZero();
-    assertThat(state.isAwaitingPlan()).isTrue();
+    assertThat(state.getApplier().continueCommand(() -> true, pool, () -> {})).isZero();
+    assertThat(state.getApplier().isAwaitingPlan()).isTrue();
   }
 
   private void advance(long number) {
     VersionVector vector = VersionVector.EMPTY.with(ACTOR, number).with(REMOTE_ACTOR, number);
-    state.apply(
-        new Command.Advance(
-            new Epoch(number, ACTOR, vector, List.of(), null, List.of(), List.of(), 0), false));
+    state
+        .getApplier()
+        .apply(
+            new Command.Advance(
+                new Epoch(number, ACTOR, vector, List.of(), null, List.of(), List.of(), 0), false));
   }
 
   private boolean writeUsesWorker(Update.Builder update) {
     byte[] entry = createEntry(update);
-    boolean usesWorker = !state.planCommand(entry, pool, () -> {});
+    boolean usesWorker = !state.getApplier().planCommand(entry, pool, () -> {});
     assertThat(finishWrite(entry)).isInstanceOf(ApplyResult.Applied.class);
     return usesWorker;
   }
@@ -223,8 +230,8 @@ final class ChangePlannerTest implements ReplicaListener {
 
   private ApplyResult finishWrite(byte[] entry) {
     runWorkerTasks();
-    assertThat(state.planCommand(entry, pool, () -> {})).isTrue();
-    return state.apply(state.decodeCommand(entry));
+    assertThat(state.getApplier().planCommand(entry, pool, () -> {})).isTrue();
+    return state.getApplier().apply(state.getApplier().decodeCommand(entry));
   }
 
   private byte[] createEntry(Update.Builder update) {

@@ -35,21 +35,25 @@ final class PartitionStateTest implements ReplicaListener {
   void stageCatchUp() {
     Store store = new MemoryStorage().openStore(Runnable::run);
     state = new PartitionState(new RecordStore(store, 1 << 16), 0, 1, Tuning.DEFAULT, this);
-    state.apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0)), false));
+    state
+        .getApplier()
+        .apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0)), false));
     var end = new Position(0, null, false, true);
-    state.apply(
-        new Command.StageRows(
-            PlannedChunk.withoutPlans(
-                new RowChunk(
-                    0,
-                    CATCH_UP_ID,
-                    CATCH_UP_ID,
-                    0,
-                    VersionVector.EMPTY,
-                    null,
-                    end,
-                    0,
-                    new byte[1]))));
+    state
+        .getApplier()
+        .apply(
+            new Command.StageRows(
+                PlannedChunk.withoutPlans(
+                    new RowChunk(
+                        0,
+                        CATCH_UP_ID,
+                        CATCH_UP_ID,
+                        0,
+                        VersionVector.EMPTY,
+                        null,
+                        end,
+                        0,
+                        new byte[1]))));
   }
 
   @Test
@@ -86,9 +90,11 @@ final class PartitionStateTest implements ReplicaListener {
     VersionVector vector = VersionVector.EMPTY.with(ACTOR, 4);
     CatchUp admitted = createCatchUp(CATCH_UP_ID, 3);
 
-    state.apply(
-        new Command.Advance(
-            new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of(), 0), false));
+    state
+        .getApplier()
+        .apply(
+            new Command.Advance(
+                new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of(), 0), false));
 
     assertThat(phasesAtPins).containsExactly(Phase.STAGED, Phase.APPLYING);
   }
@@ -99,19 +105,21 @@ final class PartitionStateTest implements ReplicaListener {
     for (int index = 0; index < 40_000; index++) {
       var id = WriteId.of(new WriteId.Group(1, 1, 0), index, 0);
       var write = new WriteCommand(RecordKey.of("cases", "k" + index), mutation, null, id);
-      state.apply(new Command.Write(write, 1));
+      state.getApplier().apply(new Command.Write(write, 1));
     }
     List<Pin> pins = List.of(new Pin(11, 1, 1, VersionVector.EMPTY));
     VersionVector vector = VersionVector.EMPTY.with(ACTOR, 2);
     CatchUp listed = createCatchUp(CATCH_UP_ID, 0);
 
-    state.apply(
-        new Command.Advance(
-            new Epoch(2, ACTOR, vector, pins, listed, List.of(), List.of(), 0), false));
+    state
+        .getApplier()
+        .apply(
+            new Command.Advance(
+                new Epoch(2, ACTOR, vector, pins, listed, List.of(), List.of(), 0), false));
 
     assertThat(phasesAtPins).isEmpty();
     while (state.hasUnfinishedCommand()) {
-      state.continueCommand(() -> false);
+      state.getApplier().continueCommand(() -> false);
     }
     assertThat(phasesAtPins).hasSize(1);
   }

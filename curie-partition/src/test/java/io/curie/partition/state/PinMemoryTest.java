@@ -111,7 +111,7 @@ final class PinMemoryTest implements ReplicaListener {
       CrdtRecord.EMPTY.evaluate(mutation, null, new Dot(REMOTE_ACTOR, sequence), 0).encode(entry);
       entries.add(entry.toByteArray());
     }
-    state.apply(new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, entries), 0));
+    state.getApplier().apply(new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, entries), 0));
     advance(state, 2, List.of());
     return state;
   }
@@ -122,7 +122,7 @@ final class PinMemoryTest implements ReplicaListener {
 
   private static void advance(PartitionState state, long number, List<Pin> pins) {
     var epoch = new Epoch(number, ACTOR, createVector(number), pins, null, List.of(), List.of(), 0);
-    state.apply(new Command.Advance(epoch, false));
-    state.continueCommand(() -> true);
+    state.getApplier().apply(new Command.Advance(epoch, false));
+    state.getApplier().continueCommand(() -> true);
   }
 }

@@ -2,7 +2,7 @@ package io.curie.shard.admin;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.curie.partition.state.AttemptStatus;
+import io.curie.partition.recovery.AttemptStatus;
 import io.curie.partition.state.BatchTable;
 import io.curie.partition.state.WriteId;
 import io.curie.runtime.Address;

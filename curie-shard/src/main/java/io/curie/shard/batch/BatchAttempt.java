@@ -1,6 +1,6 @@
 package io.curie.shard.batch;
 
-import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.propose.BatchLeader;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchManifest;

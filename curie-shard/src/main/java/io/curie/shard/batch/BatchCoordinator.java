@@ -2,8 +2,8 @@ package io.curie.shard.batch;
 
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
-import io.curie.partition.leader.BatchLeader;
-import io.curie.partition.leader.BatchPriorities;
+import io.curie.partition.propose.BatchLeader;
+import io.curie.partition.propose.BatchPriorities;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchIntent;

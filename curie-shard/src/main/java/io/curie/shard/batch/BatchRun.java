@@ -3,7 +3,7 @@ package io.curie.shard.batch;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
-import io.curie.partition.leader.BatchLeader;
+import io.curie.partition.propose.BatchLeader;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchIntent;

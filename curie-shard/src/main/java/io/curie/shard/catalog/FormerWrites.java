@@ -2,7 +2,7 @@ package io.curie.shard.catalog;
 
 import io.curie.crdt.Fork;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.state.SalvageMerge;
+import io.curie.partition.recovery.SalvageMerge;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;

@@ -1,7 +1,7 @@
 package io.curie.shard.record;
 
 import io.curie.crdt.VersionVector;
-import io.curie.partition.leader.WriteHolds;
+import io.curie.partition.propose.WriteHolds;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.shard.rpc.CallClient;

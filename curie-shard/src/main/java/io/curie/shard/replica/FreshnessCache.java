@@ -1,7 +1,7 @@
 package io.curie.shard.replica;
 
-import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
+import io.curie.partition.read.Freshness;
 import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -18,7 +18,7 @@ import io.curie.partition.Partition;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryView;
-import io.curie.partition.state.ForkPoints;
+import io.curie.partition.recovery.ForkPoints;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryEntry;

@@ -2,8 +2,8 @@ package io.curie.shard.replica;
 
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.RoundListener;
-import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
+import io.curie.partition.read.Freshness;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;

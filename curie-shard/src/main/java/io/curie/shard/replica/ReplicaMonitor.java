@@ -3,7 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
-import io.curie.partition.leader.LockWaiters;
+import io.curie.partition.propose.LockWaiters;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.SiteClient;
 import java.util.BitSet;

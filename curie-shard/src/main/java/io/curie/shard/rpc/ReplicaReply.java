@@ -7,7 +7,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.partition.state.AttemptStatus;
+import io.curie.partition.recovery.AttemptStatus;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Biased;

@@ -10,7 +10,7 @@ import io.curie.crdt.Restriction;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupSelection;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.leader.BatchQueue;
+import io.curie.partition.propose.BatchQueue;
 import io.curie.partition.state.BatchCommand;
 import io.curie.partition.state.BatchWriteCodec;
 import io.curie.partition.state.EncodedWrite;

@@ -2,7 +2,7 @@ package io.curie.shard.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.partition.state.AttemptStatus;
+import io.curie.partition.recovery.AttemptStatus;
 import io.curie.partition.state.BatchTable.Status;
 import io.curie.partition.state.WriteId;
 import java.util.List;
