@@ -168,14 +168,15 @@ final class FakeGroup {
         site.runAfterLatency(() -> awaitEpoch(round, minEpoch, callback));
         return;
       }
+      boolean isRecent = site.areAllKeysStaged && minEpoch != CURRENT_EPOCH;
+      Freshness freshness = isRecent ? Freshness.RECENT : Freshness.CURRENT;
       awaitReadable(
-          null,
-          isReadable -> callback.accept(isReadable ? Freshness.CURRENT : Freshness.UNREADABLE));
+          null, isReadable -> callback.accept(isReadable ? freshness : Freshness.UNREADABLE));
     }
 
     @Override
     public boolean mayHavePendingChange(RecordKey key) {
-      return false;
+      return site.areAllKeysStaged;
     }
 
     @Override

@@ -92,6 +92,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** Whether scans of partition 0 wait, without a refusal. */
   boolean isSystemPartitionStalled;
 
+  /** Whether every key may have a pending change, as during a full sync. */
+  boolean areAllKeysStaged;
+
   /** The shards know only version 1. */
   long committedLayoutVersion = 1;
 

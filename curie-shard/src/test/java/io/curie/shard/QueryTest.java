@@ -99,6 +99,22 @@ final class QueryTest {
   }
 
   @Test
+  void pageDoesNotReadTheRecordsOfAllHitsWhileEveryKeyIsStaged() {
+    FakeSite site = createSite(3, 1, 1024);
+    site.areAllKeysStaged = true;
+
+    // A gateway's first query always waits for the current epoch.
+    for (int queryIndex = 0; queryIndex < 3; queryIndex++) {
+      site.recordReadCount = 0;
+      var page = (Response.QueryPage) site.execute(0, createQuery(OPEN, Order.ANY, 100, null));
+
+      assertThat(page.keys()).hasSize(100).isSubsetOf(listKeysInIndexOrder(IS_OPEN));
+      assertThat(site.recordReadCount).isLessThanOrEqualTo(16);
+      site.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  @Test
   void queryWithFieldsFillsAPageFromSeveralSlices() {
     FakeSite site = createSite(3, 1, 8);
     List<FieldPath> fields = List.of(FieldPath.of("day"));

@@ -9,6 +9,7 @@ import io.curie.partition.migration.Version3Admission;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.StreamEntry.Header;
 import io.curie.protocol.Encoded;
+import io.curie.records.RecordStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
  * together, so that between two slices its postings are those from before or after the admission.
- * Those beyond the partition's share of the memory are {@link UnloadedDeltas}, which follow the
+ * Those beyond the replica's share of the memory are {@link UnloadedDeltas}, which follow the
  * loaded ones of the same key.
  */
 final class AdmittedDeltas {
@@ -52,19 +54,22 @@ final class AdmittedDeltas {
   private final Listener listener;
 
   private final UnloadedDeltas unloaded;
-  private final long maxLoadedBytes;
-  private final long maxKeyBytes;
+  private final long maxShardBytes;
+  private final IntSupplier replicaCount;
 
-  /** {@code maxShardBytes} bounds the loaded deltas of all partitions, and those of one key. */
+  /**
+   * {@code maxShardBytes} bounds the loaded deltas of all replicas in {@code records}, and those of
+   * one key.
+   */
   AdmittedDeltas(
       DeltaLog log,
       AdmissionListing listing,
       long maxShardBytes,
-      int partitionCount,
+      RecordStore records,
       Listener listener) {
     unloaded = new UnloadedDeltas(log);
-    maxLoadedBytes = maxShardBytes / partitionCount;
-    maxKeyBytes = maxShardBytes;
+    this.maxShardBytes = maxShardBytes;
+    replicaCount = records.getIndexes()::countOpenPartitions;
     log.setTruncationLimit(unloaded::limitTruncation);
     this.log = log;
     this.listing = listing;
@@ -85,13 +90,18 @@ final class AdmittedDeltas {
       if (!unloaded.isEmpty()) {
         mergeAll();
       }
-      loadDeltas(after, log.getAppliedSequences(), 0, listing.finishParts());
+      long maxLoadedBytes = maxShardBytes / Math.max(1, replicaCount.getAsInt());
+      loadDeltas(after, log.getAppliedSequences(), 0, listing.finishParts(), maxLoadedBytes);
     }
     return true;
   }
 
   private void loadDeltas(
-      VersionVector after, VersionVector through, long reportedCount, long listedCount) {
+      VersionVector after,
+      VersionVector through,
+      long reportedCount,
+      long listedCount,
+      long maxLoadedBytes) {
     Iterator<Header> headers = log.readHeaders(after, through);
     long byteCount = 0;
     for (long index = 0; headers.hasNext(); index++) {
@@ -133,7 +143,7 @@ final class AdmittedDeltas {
       Header header = headers.next();
       addDelta(key, log.readDelta(header.dot()));
       byteCount += header.sizeBytes();
-      if (byteCount > maxKeyBytes || (mergedCount > 0 && !headers.hasNext())) {
+      if (byteCount > maxShardBytes || (mergedCount > 0 && !headers.hasNext())) {
         mergedCount += mergeLoaded(key);
         byteCount = 0;
       }
@@ -165,7 +175,8 @@ final class AdmittedDeltas {
       saved.unloaded().forEach(unloaded::load);
     } else if (old != null && old.listing() != null) {
       long reportedCount = old.listing().reportedCount();
-      loadDeltas(old.listing().after(), old.listing().through(), reportedCount, reportedCount);
+      // The shard is still opening its replicas, so their shares of the memory are unknown.
+      loadDeltas(old.listing().after(), old.listing().through(), reportedCount, reportedCount, 0);
     } else if (old != null) {
       old.deltasByKey().forEach(this::putEncoded);
       for (Version3Admission.Unloaded each : old.unloaded()) {

@@ -50,8 +50,7 @@ public final class RecordMerger {
     branches = new AppliedBranches(partition, partitionCount, this::getRecord);
     long maxBytes = tuning.getMemory().getAdmittedDeltaBytes();
     var listing = new AdmissionListing(deltas, history, feed, rows, tuning);
-    admittedDeltas =
-        new AdmittedDeltas(deltas, listing, maxBytes, partitionCount, new AdmissionEffects());
+    admittedDeltas = new AdmittedDeltas(deltas, listing, maxBytes, records, new AdmissionEffects());
     long cacheBytes = tuning.getMemory().getTermHistoryCacheBytes() / partitionCount;
     var bounds = new TermHistory.Bounds(tuning.getTermHistoryBytes(partitionCount), cacheBytes);
     BooleanSupplier isMerging = () -> !admittedDeltas.isEmpty();

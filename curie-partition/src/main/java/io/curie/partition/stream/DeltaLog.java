@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class DeltaLog implements DeltaLogView {
   private static final int KEY_BUCKET_COUNT = 4096;
 
+  /** More entries than this occupy most buckets anyway. */
+  private static final int MAX_RECOUNTED_ENTRY_COUNT = KEY_BUCKET_COUNT;
+
   /** The stored fields. Each actor's entries have their own rows. */
   @Encoded
   public record Saved(
@@ -132,8 +135,7 @@ public final class DeltaLog implements DeltaLogView {
       log.append(run.firstSequence() + index, entry);
       RecordKey key = StreamEntry.readKey(new ByteReader(entry));
       if (!isBeyondGap) {
-        unappliedCounts[getBucket(key)]++;
-        unappliedCount++;
+        countUnapplied(key);
       }
       if (gapEnd.get(run.actor()) > appliedSequences.get(run.actor())) {
         keysBeyondGap.add(key);
@@ -511,12 +513,26 @@ public final class DeltaLog implements DeltaLogView {
         && !Arrays.equals(log.get(log.getLastSequence()), run.entries().get((int) index));
   }
 
+  /**
+   * Counts the entries that are not applied again. If they are too many to read in one step, every
+   * key counts as staged until they are applied.
+   */
   private void resetCounts() {
     Arrays.fill(unappliedCounts, 0);
     unappliedCount = 0;
     uncounted = VersionVector.EMPTY;
     logs.forEach((actor, log) -> uncounted = uncounted.with(actor, log.getLastSequence()));
+    long entryCount = uncounted.max(appliedSequences).getSum() - appliedSequences.getSum();
+    if (entryCount <= MAX_RECOUNTED_ENTRY_COUNT) {
+      forEachChange(appliedSequences, uncounted, (key, _) -> countUnapplied(key));
+      uncounted = appliedSequences;
+    }
     refreshStagedState();
+  }
+
+  private void countUnapplied(RecordKey key) {
+    unappliedCounts[getBucket(key)]++;
+    unappliedCount++;
   }
 
   /** Must follow each change that applies or drops staged entries. */

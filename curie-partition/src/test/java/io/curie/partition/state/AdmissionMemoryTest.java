@@ -33,7 +33,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +54,8 @@ final class AdmissionMemoryTest implements ReplicaListener {
 
   private final MemoryStorage storage = new MemoryStorage();
   private final NavigableMap<RecordKey, CrdtRecord> expectedRecords = new TreeMap<>();
+  private int partitionCount = 1;
+  private int replicaCount = 1;
   private Store store;
   private PartitionState state = openState();
 
@@ -89,6 +93,46 @@ final class AdmissionMemoryTest implements ReplicaListener {
         .isEqualTo(keys.subList(10, 15));
 
     assertThat(keys).filteredOn(key -> !state.mayHavePendingChange(key)).hasSize(6);
+  }
+
+  /** With 1,024 replicas, a share of 64 bytes loads no delta. */
+  @ParameterizedTest(name = "replicaCount={0}")
+  @CsvSource({"2, 20", "26, 2", "1024, 0"})
+  void memoryIsDividedAmongTheReplicasOfTheShard(int replicaCount, int expectedLoadedCount) {
+    partitionCount = 1024;
+    this.replicaCount = replicaCount;
+    stageDeltas(20, 20);
+    state.getApplier().apply(createAdvance());
+    checkpoint();
+
+    assertThat(SavedParts.read(store, 0).find(SavedParts.ADMITTED_DELTAS).deltasByKey())
+        .hasSize(expectedLoadedCount);
+  }
+
+  /** If each read traversed the merged deltas, these would take 20 billion steps. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void readsOfAHotKeyDoNotTraverseItsMergedDeltas() {
+    partitionCount = 1024;
+    replicaCount = 26;
+    var hotKey = RecordKey.of("cases", "k0");
+    var otherKey = RecordKey.of("cases", "other");
+    for (int index = 0; index < 20_000; index++) {
+      stageUpdate(REMOTE_ACTORS.getFirst(), hotKey, "v" + index, index);
+    }
+    stageUpdate(REMOTE_ACTORS.getFirst(), otherKey, "v", 20_000);
+    state.getApplier().apply(createAdvance());
+    while (state.isBetweenEpochs() && !state.getVersion().covers(VECTOR)) {
+      state.getApplier().continueCommand(() -> false);
+    }
+    assertThat(state.getRecord(hotKey).getDigest())
+        .isEqualTo(expectedRecords.get(hotKey).getDigest());
+
+    long pendingCount =
+        IntStream.range(0, 1_000_000).filter(_ -> state.mayHavePendingChange(hotKey)).count();
+
+    assertThat(pendingCount).isZero();
+    assertThat(state.mayHavePendingChange(otherKey)).isTrue();
   }
 
   @Test
@@ -165,16 +209,19 @@ final class AdmissionMemoryTest implements ReplicaListener {
     var random = new Random(1);
     for (int index = 0; index < deltaCount; index++) {
       int actor = REMOTE_ACTORS.get(random.nextInt(2));
-      var dot = new Dot(actor, state.getDeltas().getStagedSequence(actor) + 1);
       var key = RecordKey.of("cases", "k" + index % keyCount);
-      CrdtRecord record = expectedRecords.getOrDefault(key, CrdtRecord.EMPTY);
-      Mutation mutation =
-          Mutation.of(Update.builder().set("visit", index + "x".repeat(1000)).build());
-      Delta delta = record.evaluate(mutation, null, dot, 0);
-      expectedRecords.put(key, record.apply(delta));
-      stageDelta(key, delta, index);
+      stageUpdate(actor, key, index + "x".repeat(1000), index);
     }
     restart();
+  }
+
+  private void stageUpdate(int actor, RecordKey key, String value, long rank) {
+    var dot = new Dot(actor, state.getDeltas().getStagedSequence(actor) + 1);
+    CrdtRecord record = expectedRecords.getOrDefault(key, CrdtRecord.EMPTY);
+    Mutation mutation = Mutation.of(Update.builder().set("visit", value).build());
+    Delta delta = record.evaluate(mutation, null, dot, 0);
+    expectedRecords.put(key, record.apply(delta));
+    stageDelta(key, delta, rank);
   }
 
   /** Rewrites the saved state as if all staged deltas were admitted, and none was merged. */
@@ -234,6 +281,10 @@ final class AdmissionMemoryTest implements ReplicaListener {
 
   private PartitionState openState() {
     store = storage.openStore(Runnable::run);
-    return new PartitionState(new RecordStore(store, 1 << 16), 0, 1, TUNING, this);
+    var records = new RecordStore(store, 1 << 16);
+    for (int partition = 1; partition < replicaCount; partition++) {
+      var _ = new PartitionState(records, partition, partitionCount, TUNING, this);
+    }
+    return new PartitionState(records, 0, partitionCount, TUNING, this);
   }
 }

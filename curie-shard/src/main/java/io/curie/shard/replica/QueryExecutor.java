@@ -45,6 +45,9 @@ public final class QueryExecutor {
     RecordBatch list(NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit);
   }
 
+  /** A page with more uncertain hits waits for the current epoch instead of reading them. */
+  private static final int MAX_VERIFIED_HIT_COUNT = 16;
+
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
@@ -235,7 +238,8 @@ public final class QueryExecutor {
           },
           result -> {
             setSavepoints(result.query().getSavepoints(), result.replicas());
-            verifyHits(result.query(), result.task(), result.replicas(), result.isDelayed());
+            verifyHits(
+                result.query(), result.task(), result.replicas(), result.isDelayed(), minEpoch);
           });
     }
 
@@ -257,7 +261,7 @@ public final class QueryExecutor {
 
     /** A hit with a pending change is checked against its record, which is read as by a get. */
     private void verifyHits(
-        IndexQuery query, IndexPage page, Replicas replicas, boolean isDelayed) {
+        IndexQuery query, IndexPage page, Replicas replicas, boolean isDelayed, long minEpoch) {
       if (isDelayed && !readsRecords && !replicas.areCurrent(request.partitions())) {
         // A change that was pending when its key was listed may have been merged since.
         start(Partition.CURRENT_EPOCH);
@@ -272,6 +276,12 @@ public final class QueryExecutor {
           uncertainHits.set(index);
           needsBarrier |= !replicas.isMerging(hit.partition());
         }
+      }
+      if (!readsRecords
+          && minEpoch != Partition.CURRENT_EPOCH
+          && uncertainHits.cardinality() > MAX_VERIFIED_HIT_COUNT) {
+        start(Partition.CURRENT_EPOCH);
+        return;
       }
       if (readsRecords) {
         uncertainHits.set(0, hits.size());
