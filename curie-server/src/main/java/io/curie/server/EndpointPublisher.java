@@ -8,6 +8,7 @@ import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Scheduler;
 import io.curie.server.api.Backend;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class EndpointPublisher {
                 "client_endpoint", node.clientEndpoint()));
     shard.submit(
         new Request.Admin(AdminOperation.NODE_SET_ENDPOINTS, arguments),
+        LocalCaller.NODE,
         response -> {
           if (!(response instanceof Response.Failure failure)) {
             return;

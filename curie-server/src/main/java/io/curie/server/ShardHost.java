@@ -25,6 +25,7 @@ import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.Shard;
 import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.gateway.Caller;
 import io.curie.storage.wal.WriteAheadLog;
 import java.io.File;
 import java.security.SecureRandom;
@@ -175,8 +176,8 @@ final class ShardHost implements Backend {
   }
 
   @Override
-  public void submit(Request request, Consumer<Response> callback) {
-    shard.submit(request, callback);
+  public void submit(Request request, Caller caller, Consumer<Response> callback) {
+    shard.submit(request, caller, callback);
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.gateway.Caller;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.Socket;
@@ -144,7 +145,7 @@ final class FakeNode implements AutoCloseable {
     }
 
     @Override
-    public void submit(Request request, Consumer<Response> callback) {
+    public void submit(Request request, Caller caller, Consumer<Response> callback) {
       ShardLoop loop = loops.get(shard);
       assertThat(loop.inEventLoop()).isTrue();
       Response immediateResponse = script.apply(request);

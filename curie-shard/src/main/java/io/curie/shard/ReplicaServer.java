@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.crdt.RecordAccess;
 import io.curie.crdt.Restriction;
 import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.admin.MaintenanceExecutor;
@@ -14,6 +13,7 @@ import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.ReadDemands;
 import io.curie.shard.replica.ReadQueue;
 import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaCall;
 import io.curie.shard.replica.SnapshotExecutor;
@@ -30,6 +30,7 @@ import java.util.function.Consumer;
  * that executes it.
  */
 record ReplicaServer(
+    RecordRenderer renderer,
     RecordExecutor records,
     BatchCoordinator batches,
     QueryExecutor queries,
@@ -61,26 +62,26 @@ record ReplicaServer(
   private void dispatch(ReplicaRequest request, ReplicaCall call) {
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, call);
-      case ReplicaRequest.GetRecord get -> records.getRecord(get, call);
+      case ReplicaRequest.GetRecord get -> records.getRecord(get, renderer, call);
       case ReplicaRequest.WriteBatch batch -> batches.writeBatch(batch, call);
       case ReplicaRequest.RunBatchCommand step -> batches.runCommand(step, call);
       case ReplicaRequest.ClaimKeys claim -> batches.claimKeys(claim, call);
       case ReplicaRequest.Restricted read -> dispatchRestricted(read, call);
-      case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, call);
+      case ReplicaRequest.AtSnapshot read -> snapshots.execute(read, renderer, call);
       case ReplicaRequest.CheckSnapshot _ ->
           throw new IllegalArgumentException("the check names no snapshot");
       case ReplicaRequest.HoldWrites hold -> records.holdWrites(hold, call);
-      case ReplicaRequest.ReadRecords read -> records.readRecords(read, call);
+      case ReplicaRequest.ReadRecords read -> records.readRecords(read, renderer, call);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, call);
-      case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, call);
+      case ReplicaRequest.PreviewImports preview -> records.previewImports(preview, renderer, call);
       case ReplicaRequest.CheckTip check -> records.checkTip(check, call);
-      case ReplicaRequest.ReadPage read -> queries.readPage(read, call);
-      case ReplicaRequest.CountMatches count -> queries.countMatches(count, call);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, renderer, call);
+      case ReplicaRequest.CountMatches count -> queries.countMatches(count, renderer, call);
       case ReplicaRequest.FindRecord find -> queries.findRecord(find, call);
       case ReplicaRequest.CountSite count -> counter.countSite(count, call::isCancelled, call);
       case ReplicaRequest.FindRoute find -> termDirectory.findRoute(find, call);
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, call);
-      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, call);
+      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, renderer, call);
       case ReplicaRequest.ReadHistoryRows read -> history.readRows(read, Restriction.NONE, call);
       case ReplicaRequest.ReadSequences read -> history.readSequences(read, call);
       case ReplicaRequest.PlanReverts plan -> history.planReverts(plan, call);
@@ -110,16 +111,15 @@ record ReplicaServer(
 
   /** Refuses every request that is not known to apply the restriction, or to disclose nothing. */
   private void dispatchRestricted(ReplicaRequest.Restricted restricted, ReplicaCall call) {
-    var access = new RecordAccess(restricted.restriction());
+    RecordRenderer limited = renderer.withRestriction(restricted.restriction());
     switch (restricted.request()) {
-      case ReplicaRequest.GetRecord get -> records.withAccess(access).getRecord(get, call);
-      case ReplicaRequest.ReadRecords read -> records.withAccess(access).readRecords(read, call);
-      case ReplicaRequest.ReadPage read -> queries.withAccess(access).readPage(read, call);
-      case ReplicaRequest.CountMatches count ->
-          queries.withAccess(access).countMatches(count, call);
-      case ReplicaRequest.ReadChanges read -> changes.withAccess(access).readChanges(read, call);
+      case ReplicaRequest.GetRecord get -> records.getRecord(get, limited, call);
+      case ReplicaRequest.ReadRecords read -> records.readRecords(read, limited, call);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, limited, call);
+      case ReplicaRequest.CountMatches count -> queries.countMatches(count, limited, call);
+      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, limited, call);
       case ReplicaRequest.PreviewImports preview when !restricted.restriction().hidesFields() ->
-          records.withAccess(access).previewImports(preview, call);
+          records.previewImports(preview, limited, call);
       case ReplicaRequest.ReadHistoryRows read ->
           history.readRows(read, restricted.restriction(), call);
       case ReplicaRequest.HoldWrites _, ReplicaRequest.CheckRecords _ ->

@@ -30,6 +30,8 @@ import io.curie.shard.admin.TableDropService;
 import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.query.ChangeFeedRead;
 import io.curie.shard.query.FeedWatcher;
 import io.curie.shard.query.IndexSelection;
@@ -44,8 +46,6 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CallServer;
-import io.curie.shard.rpc.ClientCallback;
-import io.curie.shard.rpc.ClientRequest;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.SnapshotRef;
@@ -62,6 +62,7 @@ final class RequestDispatcher {
   private final Tokens tokens;
   private final CatalogCache catalogs;
   private final GetService gets;
+  private final HistoryService history;
   private final FeedWatcher feedWatcher;
   private final WriteService writes;
   private final QueryService queries;
@@ -86,11 +87,13 @@ final class RequestDispatcher {
     this.directory = directory;
     this.catalogs = catalogs;
     tokens = renderer.tokens();
-    gets = new GetService(siteClient, localServer.records());
+    gets = new GetService(siteClient, localServer.records(), renderer);
+    history = new HistoryService(epochs);
     feedWatcher = new FeedWatcher(siteClient, epochs);
-    writes = new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator());
+    writes =
+        new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator(), tokens);
     var router = new TermRouter(siteClient, localServer.termDirectory().listRoutedPrefixes());
-    queries = new QueryService(siteClient, epochs, tokens, localServer.counter(), router);
+    queries = new QueryService(siteClient, epochs, localServer.counter(), router);
     snapshots =
         new SnapshotService(
             siteClient, epochs, directory, tokens, queries, barrier.controlHandler());
@@ -99,119 +102,79 @@ final class RequestDispatcher {
     indexSwitches = new IndexSwitchService(catalogService, directory, epochs);
     catalogs.getReplacedIndexes().setSwitchWriter(indexSwitches::switchToSuccessor);
     drops = new TableDropService(siteClient, catalogService, barrier);
-    credentials =
-        new CredentialService(catalogService, directory, siteClient.environment().siteClock());
+    credentials = createCredentialService(catalogService);
     maintenance = new MaintenanceService(siteClient, directory, epochs, catalogs);
-  }
-
-  /** Creates the dispatcher of one request, whose changes of the catalog go to {@code writer}. */
-  private RequestDispatcher(RequestDispatcher shared, CatalogWriter writer) {
-    siteClient = shared.siteClient;
-    epochs = shared.epochs;
-    indexSwitches = shared.indexSwitches;
-    directory = shared.directory;
-    catalogs = shared.catalogs;
-    tokens = shared.tokens;
-    gets = shared.gets;
-    feedWatcher = shared.feedWatcher;
-    writes = shared.writes;
-    queries = shared.queries;
-    snapshots = shared.snapshots;
-    publisher = shared.publisher;
-    drops = shared.drops;
-    maintenance = shared.maintenance;
-    catalogService = new CatalogService(publisher, gets, writer);
-    credentials =
-        new CredentialService(catalogService, directory, siteClient.environment().siteClock());
-  }
-
-  /**
-   * Creates the dispatcher of one request, whose reads have the restriction and snapshot of {@code
-   * client}.
-   */
-  private RequestDispatcher(RequestDispatcher shared, SiteClient client, Tokens encryptingTokens) {
-    siteClient = client;
-    tokens = encryptingTokens;
-    gets = shared.gets.withClient(client);
-    feedWatcher = shared.feedWatcher;
-    queries = shared.queries.withClient(client, encryptingTokens);
-    epochs = shared.epochs;
-    indexSwitches = shared.indexSwitches;
-    directory = shared.directory;
-    catalogs = shared.catalogs;
-    writes = shared.writes;
-    snapshots = shared.snapshots;
-    publisher = shared.publisher;
-    drops = shared.drops;
-    maintenance = shared.maintenance;
-    catalogService = shared.catalogService;
-    credentials = shared.credentials;
   }
 
   /** Starts {@code request}, which is that of {@code origin} without its versions. */
   void dispatch(Request request, ClientRequest origin) {
-    RequestDispatcher dispatcher =
+    CatalogService definitions =
         Request.Keyed.acceptsRequest(request)
-            ? new RequestDispatcher(this, createWriter(request, origin))
-            : this;
-    dispatcher.startOperation(request, origin, origin);
+            ? new CatalogService(publisher, gets, createWriter(request, origin))
+            : catalogService;
+    startOperation(request, origin, definitions);
   }
 
   private CatalogWriter createWriter(Request request, ClientRequest origin) {
-    return new CatalogWriter(
-        writes, request, () -> siteClient.hasPassed(origin.getDeadlineNanos()));
+    return new CatalogWriter(writes, request, origin.context()::hasExpired);
   }
 
-  private void startOperation(Request request, ClientRequest origin, Consumer<Response> callback) {
+  /** Starts {@code request}, whose changes of the catalog go through {@code definitions}. */
+  private void startOperation(Request request, ClientRequest origin, CatalogService definitions) {
+    RequestContext context = origin.context();
     try {
       checkDeadline(origin);
       switch (request) {
         case Request.PutTable put ->
             drops.withResolvedTable(
                 put.table(),
-                callback,
-                catalog -> catalogService.putTable(catalog, put, drops, callback));
-        case Request.TableRequest tableRequest -> resolveTable(tableRequest, origin, callback);
+                context,
+                origin,
+                catalog -> definitions.putTable(catalog, put, drops, context, origin));
+        case Request.TableRequest tableRequest -> resolveTable(tableRequest, origin, definitions);
         case Request.ListTables _ ->
-            drops.withResolvedTables(callback, catalog -> callback.accept(describeTables(catalog)));
-        case Request.Admin admin -> executeAdmin(admin, callback);
-        case AttributedWrite write -> startOperation(write.request(), origin, callback);
-        case Request.Keyed keyed -> dispatchKeyed(keyed, origin, callback);
-        case SnapshotRequest.Open open -> snapshots.openSnapshot(open, callback);
-        case SnapshotRequest.Close close -> snapshots.closeSnapshot(close, callback);
+            drops.withResolvedTables(
+                context, origin, catalog -> origin.accept(describeTables(catalog)));
+        case Request.Admin admin -> executeAdmin(admin, origin, definitions);
+        case AttributedWrite write -> startOperation(write.request(), origin, definitions);
+        case Request.Keyed keyed -> dispatchKeyed(keyed, origin, definitions);
+        case SnapshotRequest.Open open -> snapshots.openSnapshot(open, origin);
+        case SnapshotRequest.Close close -> snapshots.closeSnapshot(close, origin);
         case SnapshotRequest.Read read ->
-            new RequestDispatcher(
-                    this, siteClient.withSnapshot(snapshots.useSnapshot(read.snapshot())), tokens)
-                .startOperation(read.request(), origin, callback);
+            startOperation(
+                read.request(),
+                origin.withContext(context.withSnapshot(snapshots.useSnapshot(read.snapshot()))),
+                definitions);
         case Request.After _, Request.GetTopology _ ->
             throw new IllegalArgumentException("the router serves " + request.getClass());
       }
     } catch (CurieException e) {
-      callback.accept(Response.Failure.of(e));
+      origin.accept(Response.Failure.of(e));
     }
   }
 
   private void dispatchKeyed(
-      Request.Keyed keyed, ClientRequest origin, Consumer<Response> callback) {
+      Request.Keyed keyed, ClientRequest origin, CatalogService definitions) {
     if (keyed.request() instanceof Request.Admin admin && !admin.changesCatalog()) {
-      executeAdmin(admin, callback);
+      executeAdmin(admin, origin, definitions);
       return;
     }
     CatalogWriter writer = createWriter(keyed, origin);
-    var attempt = new RequestDispatcher(this, writer);
+    var attempt = new CatalogService(publisher, gets, writer);
     Response success = findSingleChangeResult(keyed.request());
-    attempt.startOperation(
+    startOperation(
         keyed.request(),
-        origin,
-        response -> {
-          if (success != null
-              && response instanceof Response.Failure refusal
-              && !LeaderWrite.isTransient(refusal.code())) {
-            attempt.catalogService.refuseUnlessRepeated(refusal, success, callback);
-          } else {
-            writer.finishAttempt(response, callback);
-          }
-        });
+        origin.withResponder(
+            (_, response) -> {
+              if (success != null
+                  && response instanceof Response.Failure refusal
+                  && !LeaderWrite.isTransient(refusal.code())) {
+                attempt.refuseUnlessRepeated(refusal, success, origin);
+              } else {
+                writer.finishAttempt(response, origin);
+              }
+            }),
+        attempt);
   }
 
   /** Returns the result of {@code request} if one write of the catalog completes it. */
@@ -224,28 +187,35 @@ final class RequestDispatcher {
     };
   }
 
-  private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
+  private void executeAdmin(
+      Request.Admin request, ClientRequest origin, CatalogService definitions) {
     AdminOperation operation = request.findOperation();
     if (operation == null) {
       throw CurieException.invalidRequest("unknown operation " + request.operation());
     }
     var arguments = new AdminArguments(request.arguments());
     switch (operation.getService()) {
-      case MAINTENANCE -> maintenance.execute(operation, arguments, request.payload(), callback);
-      case CREDENTIALS -> credentials.execute(operation, arguments, callback);
+      case MAINTENANCE -> maintenance.execute(operation, arguments, request.payload(), origin);
+      case CREDENTIALS ->
+          createCredentialService(definitions).execute(operation, arguments, origin);
       case VERIFICATION ->
-          SiteVerification.execute(siteClient.forClient(callback), operation, arguments, callback);
+          SiteVerification.execute(
+              origin.context().createCancellableClient(), operation, arguments, origin);
       case TABLE_DROPS -> {
         if (operation == AdminOperation.TABLE_DROP) {
-          drops.dropTable(catalogService, arguments, callback);
+          drops.dropTable(definitions, arguments, origin.context(), origin);
         } else if (operation == AdminOperation.TABLE_DECLARE_ORIGIN) {
-          catalogService.declareOrigin(arguments, callback);
+          definitions.declareOrigin(arguments, origin);
         } else {
-          catalogService.markCopy(arguments, callback);
+          definitions.markCopy(arguments, origin);
         }
       }
       case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }
+  }
+
+  private CredentialService createCredentialService(CatalogService definitions) {
+    return new CredentialService(definitions, directory, siteClient.environment().siteClock());
   }
 
   void confirmSuspendedTokens() {
@@ -257,20 +227,20 @@ final class RequestDispatcher {
         catalogs.get().getCredentials(), siteClient.environment().address().node(), setting);
   }
 
-  private void checkDeadline(ClientRequest origin) {
-    if (siteClient.hasPassed(origin.getDeadlineNanos())) {
+  private static void checkDeadline(ClientRequest origin) {
+    if (origin.context().hasExpired()) {
       throw CallServer.EXPIRED.toException();
     }
   }
 
   private void resolveTable(
-      Request.TableRequest request, ClientRequest origin, Consumer<Response> callback) {
+      Request.TableRequest request, ClientRequest origin, CatalogService definitions) {
     if (request.table().equals(Limits.SYSTEM_TABLE)) {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
-    SnapshotRef snapshot = siteClient.snapshot();
+    SnapshotRef snapshot = origin.context().getSnapshot();
     if (snapshot == null) {
-      resolveInCurrentCatalog(request, origin, callback);
+      resolveInCurrentCatalog(request, origin, definitions);
       return;
     }
     // A read of records needs only its table's name, and so no other partition's majority.
@@ -278,14 +248,14 @@ final class RequestDispatcher {
     if (!(request instanceof Request.Query || request instanceof Request.Count)
         && canUseCached(cached, request)) {
       if (catalogs.isFresh()) {
-        execute(cached, request, origin, callback);
+        execute(cached, request, origin, definitions);
       } else {
         // The fresh copy can have a drop of the table that followed the snapshot.
         catalogService.withFreshCatalog(
-            callback,
+            origin,
             fresh -> {
               checkDeadline(origin);
-              execute(canUseCached(fresh, request) ? fresh : cached, request, origin, callback);
+              execute(canUseCached(fresh, request) ? fresh : cached, request, origin, definitions);
             });
       }
       return;
@@ -297,35 +267,35 @@ final class RequestDispatcher {
           try {
             checkDeadline(origin);
             if (canUseCached(frozen, request)) {
-              execute(frozen, request, origin, callback);
+              execute(frozen, request, origin, definitions);
             } else {
-              resolveInCurrentCatalog(request, origin, callback);
+              resolveInCurrentCatalog(request, origin, definitions);
             }
           } catch (CurieException e) {
-            callback.accept(Response.Failure.of(e));
+            origin.accept(Response.Failure.of(e));
           }
         },
-        callback);
+        origin);
   }
 
   private void resolveInCurrentCatalog(
-      Request.TableRequest request, ClientRequest origin, Consumer<Response> callback) {
+      Request.TableRequest request, ClientRequest origin, CatalogService definitions) {
     if (catalogs.isFresh() && canUseCached(catalogs.get(), request)) {
-      execute(catalogs.get(), request, origin, callback);
+      execute(catalogs.get(), request, origin, definitions);
       return;
     }
     Consumer<Catalog> action =
         catalog -> {
           checkDeadline(origin);
-          execute(catalog, request, origin, callback);
+          execute(catalog, request, origin, definitions);
         };
     catalogService.withFreshCatalog(
-        callback,
+        origin,
         cached -> {
           if (canUseCached(cached, request)) {
             action.accept(cached);
           } else {
-            drops.withResolvedTable(request.table(), callback, action);
+            drops.withResolvedTable(request.table(), origin.context(), origin, action);
           }
         });
   }
@@ -348,40 +318,21 @@ final class RequestDispatcher {
       Catalog catalog,
       Request.TableRequest request,
       ClientRequest origin,
-      Consumer<Response> callback) {
+      CatalogService definitions) {
     // A wait for the definitions may have brought a restriction of the token.
-    if (request instanceof Request.Write && ClientCallback.hasInvalidToken(callback)) {
-      callback.accept(ClientCallback.TOKEN_INVALIDATED);
-      return;
-    }
-    Restriction restriction = ClientCallback.getRestriction(origin);
-    if (restriction.isEmpty()) {
-      startService(catalog, request, origin, callback);
+    RequestContext context = origin.context();
+    if (request instanceof Request.Write && context.hasInvalidToken()) {
+      origin.accept(Caller.TOKEN_INVALIDATED);
+    } else if (context.getRestriction().isEmpty()) {
+      startService(catalog, request, origin, definitions);
     } else {
-      executeRestricted(catalog, request, origin, restriction);
-    }
-  }
-
-  /** Writes take their restriction from {@code origin}, and reads from their site client. */
-  private void executeRestricted(
-      Catalog catalog,
-      Request.TableRequest request,
-      ClientRequest origin,
-      Restriction restriction) {
-    SiteClient client =
-        siteClient.withRestriction(AccessPolicy.resolveRestriction(restriction, request, catalog));
-    Tokens encryptingTokens = tokens.withEncryption(restriction);
-    if (request instanceof Request.ReadChanges read && restriction.limitsRecords()) {
-      var aliases = new FeedAliases(encryptingTokens, read);
-      new RequestDispatcher(this, client, tokens)
-          .startService(
-              catalog,
-              aliases.getInnerRequest(),
-              origin,
-              origin.withResponder((_, response) -> origin.accept(aliases.replaceKeys(response))));
-    } else {
-      new RequestDispatcher(this, client, encryptingTokens)
-          .startService(catalog, request, origin, origin);
+      Restriction remaining =
+          AccessPolicy.resolveRestriction(context.getRestriction(), request, catalog);
+      startService(
+          catalog,
+          request,
+          origin.withContext(context.withRemainingRestriction(remaining)),
+          definitions);
     }
   }
 
@@ -389,7 +340,7 @@ final class RequestDispatcher {
       Catalog catalog,
       Request.TableRequest request,
       ClientRequest origin,
-      Consumer<Response> callback) {
+      CatalogService definitions) {
     if (request instanceof Request.Write write
         && write.idempotencyKey() != null
         && !isErasure(write)
@@ -398,48 +349,59 @@ final class RequestDispatcher {
       return;
     }
     Catalog.Table table = getTable(catalog, request);
+    RequestContext context = origin.context();
     switch (request) {
-      case Request.Get get -> gets.getRecord(get, callback);
-      case Request.RecordWrite write -> writes.write(table, write, origin.size(), callback);
+      case Request.Get get -> gets.getRecord(get, context, origin);
+      case Request.RecordWrite write -> writes.write(table, write, origin.size(), context, origin);
       case Request.Query query ->
-          selectIndex(catalog, table, query.index())
-              .query(query, origin.allowsStaleness(), callback);
+          selectIndex(catalog, table, query.index(), context).query(query, context, origin);
       case Request.Count count ->
-          selectIndex(catalog, table, count.index())
-              .count(count, origin.allowsStaleness(), callback);
-      case Request.Bulk bulk -> writes.writeBulk(table, bulk, origin.size(), callback);
-      case Request.PreviewImports preview -> writes.previewImports(table, preview, callback);
-      case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
-      case ReadHistory read ->
-          new HistoryService(siteClient, epochs, tokens).readHistory(table, read, callback);
+          selectIndex(catalog, table, count.index(), context).count(count, context, origin);
+      case Request.Bulk bulk -> writes.writeBulk(table, bulk, origin.size(), context, origin);
+      case Request.PreviewImports preview -> writes.previewImports(table, preview, context, origin);
+      case Request.MultiGet get -> new MultiGet(epochs, get, context, origin).startAttempt();
+      case ReadHistory read -> history.readHistory(table, read, context, origin);
       case RevertJob revert ->
-          new JobRevert(siteClient, catalogs, tokens, table, revert, callback).planNextRecords();
-      case Request.Scan scan -> queries.scan(scan, callback);
-      case Request.ListConflicts list -> queries.listConflicts(list, callback);
-      case Request.ReadChanges read ->
-          new ChangeFeedRead(
-                  siteClient,
-                  gets,
-                  feedWatcher,
-                  tokens,
-                  directory.getLayout().actor(),
-                  read,
-                  callback)
-              .startRead();
-      case Request.PutTable put -> catalogService.putTable(catalog, put, drops, callback);
-      case Request.GetTable _ -> callback.accept(describeTable(table));
-      case Request.PutIndex put -> catalogService.putIndex(put, indexSwitches, callback);
+          new JobRevert(catalogs, table, revert, context, origin).planNextRecords();
+      case Request.Scan scan -> queries.scan(scan, context, origin);
+      case Request.ListConflicts list -> queries.listConflicts(list, context, origin);
+      case Request.ReadChanges read -> readChanges(read, context, origin);
+      case Request.PutTable put -> definitions.putTable(catalog, put, drops, context, origin);
+      case Request.GetTable _ -> origin.accept(describeTable(table));
+      case Request.PutIndex put -> definitions.putIndex(put, indexSwitches, origin);
       case Request.DropIndex drop ->
-          catalogService.dropIndex(
-              catalog, getIndex(catalog, table, drop.index()), indexSwitches, callback);
+          definitions.dropIndex(
+              catalog, getIndex(catalog, table, drop.index()), indexSwitches, origin);
       case Request.GetIndex get ->
           catalogService.describeIndexes(
               List.of(getIndex(catalog, table, get.index())),
-              indexes -> callback.accept(indexes.getFirst()));
+              indexes -> origin.accept(indexes.getFirst()));
       case Request.ListIndexes _ ->
           catalogService.describeIndexes(
               catalog.listIndexes(table.name()),
-              indexes -> callback.accept(new Response.Indexes(indexes)));
+              indexes -> origin.accept(new Response.Indexes(indexes)));
+    }
+  }
+
+  /** The feed of a token that is limited to some records has aliases in place of others' keys. */
+  private void readChanges(
+      Request.ReadChanges read, RequestContext context, Consumer<Response> callback) {
+    int actor = directory.getLayout().actor();
+    if (context.getRestriction().limitsRecords()) {
+      var aliases = new FeedAliases(context.getCursorTokens(), read);
+      new ChangeFeedRead(
+              gets,
+              feedWatcher,
+              tokens,
+              actor,
+              aliases.getInnerRequest(),
+              context,
+              response -> callback.accept(aliases.replaceKeys(response)))
+          .startRead();
+    } else {
+      new ChangeFeedRead(
+              gets, feedWatcher, context.getCursorTokens(), actor, read, context, callback)
+          .startRead();
     }
   }
 
@@ -459,14 +421,18 @@ final class RequestDispatcher {
   private void refuseUnlessRepeated(Request.Write write, ClientRequest refused) {
     var table = new Catalog.Table(write.table(), /* requiresContext= */ true);
     switch (write) {
-      case Request.RecordWrite single -> writes.write(table, single, refused.size(), refused);
-      case Request.Bulk bulk -> writes.writeBulk(table, bulk, refused.size(), refused);
+      case Request.RecordWrite single ->
+          writes.write(table, single, refused.size(), refused.context(), refused);
+      case Request.Bulk bulk ->
+          writes.writeBulk(table, bulk, refused.size(), refused.context(), refused);
     }
   }
 
-  private IndexSelection selectIndex(Catalog catalog, Catalog.Table table, String name) {
+  private IndexSelection selectIndex(
+      Catalog catalog, Catalog.Table table, String name, RequestContext context) {
     IndexDefinition index = getIndex(catalog, table, name);
-    SnapshotRef snapshot = siteClient.snapshot();
+    SnapshotRef snapshot = context.getSnapshot();
+
     // A snapshot's choice must not follow the current state, or one query could get two answers.
     return snapshot == null
         ? IndexSelection.ofCurrent(queries, index, catalogs.getReplacedIndexes())

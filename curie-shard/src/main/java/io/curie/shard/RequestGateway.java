@@ -18,12 +18,12 @@ import io.curie.runtime.Clock;
 import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.access.FeedAliases;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.overload.RequestSize;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
-import io.curie.shard.rpc.ClientCallback;
-import io.curie.shard.rpc.ClientRequest;
 import io.curie.shard.rpc.SiteClient;
 import java.util.HashMap;
 import java.util.List;
@@ -78,20 +78,21 @@ final class RequestGateway {
   }
 
   /** See {@link RequestRouter#submit}. */
-  void submit(Request request, Consumer<Response> callback) {
+  void submit(Request request, Caller caller, Consumer<Response> callback) {
     Request operation = request.unwrap();
     boolean isControl = isControlRequest(operation);
     boolean hasVersions = request instanceof Request.After;
-    Restriction restriction = ClientCallback.getRestriction(callback);
+    long startNanos = clock.getMonotonicNanos();
+    var context = new RequestContext(caller, request, startNanos, siteClient, tokens);
+    Restriction restriction = context.getRestriction();
     var origin =
         new ClientRequest(
-            request,
+            context,
             RequestSize.of(
                 operation, restriction, siteClient.environment().cluster().partitionCount()),
-            clock.getMonotonicNanos(),
+            startNanos,
             callback,
-            admittedResponder,
-            /* refusal= */ null);
+            admittedResponder);
     Failure refusal = AccessPolicy.findRefusal(restriction, operation);
     if (refusal != null) {
       callback.accept(refusal);
@@ -241,8 +242,8 @@ final class RequestGateway {
   /** Starts a request whose waits have ended. Any of them may have brought a revocation. */
   private void startOperation(Request request, ClientRequest origin) {
     Request operation = request.unwrap();
-    if (ClientCallback.hasInvalidToken(origin)) {
-      origin.accept(ClientCallback.TOKEN_INVALIDATED);
+    if (origin.context().hasInvalidToken()) {
+      origin.accept(Caller.TOKEN_INVALIDATED);
     } else if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
       controlHandler.accept(
           addIdempotencyKey(admin, request),
@@ -253,7 +254,7 @@ final class RequestGateway {
       origin.accept(siteClient.selector().getTopology());
     } else if (operation instanceof Request.PreviewImports preview
         && preview.feedCursor().length > 0) {
-      Tokens encryptingTokens = tokens.withEncryption(ClientCallback.getRestriction(origin));
+      Tokens encryptingTokens = tokens.withEncryption(origin.context().getRestriction());
       dispatcher.dispatch(
           request,
           origin.withResponder(

@@ -30,6 +30,7 @@ import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.FirstBuildReporter;
 import io.curie.shard.catalog.cache.IndexBuilder;
+import io.curie.shard.gateway.Caller;
 import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
@@ -140,10 +141,10 @@ public final class RequestRouter {
     partitions.setChangeListener(readBatcher::recordStateChange);
     var recordExecutor =
         new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits);
-    var queries =
-        new QueryExecutor(environment, work, readBatcher, renderer, records, catalogs, limits);
+    var queries = new QueryExecutor(environment, work, readBatcher, records, catalogs, limits);
     replicaServer =
         new ReplicaServer(
+            renderer,
             recordExecutor,
             new BatchCoordinator(
                 siteClient, partitions, recordExecutor, new BatchPriorities(environment, epochs)),
@@ -155,7 +156,7 @@ public final class RequestRouter {
                 epochs,
                 new RoutedPrefixes(environment.clock(), records.getIndexes(), checkpointRequester)),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
-            new ChangeExecutor(readBatcher, records, renderer, limits, environment),
+            new ChangeExecutor(readBatcher, records, limits, environment),
             new HistoryExecutor(environment, monitor, readBatcher, store, siteNames),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
             new ShardVerifier(environment, work, readBatcher, records.getIndexes(), catalogs),
@@ -287,8 +288,8 @@ public final class RequestRouter {
   }
 
   /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
-  public void submit(Request request, Consumer<Response> callback) {
-    gateway.submit(request, callback);
+  public void submit(Request request, Caller caller, Consumer<Response> callback) {
+    gateway.submit(request, caller, callback);
   }
 
   private void execute(

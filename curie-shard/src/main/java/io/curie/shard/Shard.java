@@ -40,6 +40,7 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.gateway.Caller;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
@@ -287,8 +288,8 @@ public final class Shard {
   }
 
   /** Serves an authorized request for any key of the site, and calls {@code callback} once. */
-  public void submit(Request request, Consumer<Response> callback) {
-    router.submit(request, callback);
+  public void submit(Request request, Caller caller, Consumer<Response> callback) {
+    router.submit(request, caller, callback);
   }
 
   /** Returns whether the shard has joined its site and can serve requests. */

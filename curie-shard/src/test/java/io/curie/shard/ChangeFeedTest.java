@@ -11,8 +11,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.ChangePage;
 import io.curie.protocol.Update;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -167,15 +167,16 @@ final class ChangeFeedTest {
     for (int index = 0; index < 1024; index++) {
       router.submit(
           new Request.ReadChanges(TABLE, 10, cursor, 300_000),
-          new ClientCallback(_ -> {}, isClosed::get));
+          LocalCaller.NODE.withClosedCheck(isClosed::get),
+          _ -> {});
     }
     var poll = new Request.ReadChanges(TABLE, 10, cursor, 1);
     List<Response> responses = new ArrayList<>();
-    router.submit(poll, responses::add);
+    router.submit(poll, LocalCaller.NODE, responses::add);
 
     isClosed.set(true);
     site.runFor(Duration.ofMillis(500));
-    router.submit(poll, responses::add);
+    router.submit(poll, LocalCaller.NODE, responses::add);
     site.runUntil(() -> responses.size() == 2);
 
     assertThat(responses).hasExactlyElementsOfTypes(Response.Failure.class, ChangePage.class);

@@ -7,6 +7,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -117,7 +118,7 @@ final class CongestionTest {
   }
 
   private void startWriteChain(String key) {
-    site.getRouter(1).submit(createWrite(key), _ -> startWriteChain(key));
+    site.getRouter(1).submit(createWrite(key), LocalCaller.NODE, _ -> startWriteChain(key));
   }
 
   private static Request.RecordWrite createWrite(String key) {

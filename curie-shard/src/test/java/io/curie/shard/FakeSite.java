@@ -35,6 +35,7 @@ import io.curie.runtime.Network;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.RequestMessage;
@@ -234,7 +235,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** Returns a list that will receive the response. */
   List<Response> submit(int node, Request request) {
     List<Response> responses = new ArrayList<>();
-    getRouter(node).submit(request, responses::add);
+    getRouter(node).submit(request, LocalCaller.NODE, responses::add);
     return responses;
   }
 

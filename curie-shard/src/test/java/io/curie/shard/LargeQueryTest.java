@@ -10,8 +10,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.CallClient;
-import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -119,7 +119,7 @@ final class LargeQueryTest {
     site.storeTaskCount = 0;
     site.storeTaskDuration = Duration.ofSeconds(1);
     List<Response> responses = new ArrayList<>();
-    site.getRouter(0).submit(read, new ClientCallback(responses::add, () -> true));
+    site.getRouter(0).submit(read, LocalCaller.NODE.withClosedCheck(() -> true), responses::add);
     site.runFor(Duration.ofMinutes(1));
 
     // Each of up to three shards finishes the step that it started after 2 s.
@@ -133,7 +133,7 @@ final class LargeQueryTest {
     site.storeTaskDuration = Duration.ofMillis(20);
     List<Response> responses = new ArrayList<>();
 
-    site.getRouter(0).submit(query, new ClientCallback(responses::add, () -> true));
+    site.getRouter(0).submit(query, LocalCaller.NODE.withClosedCheck(() -> true), responses::add);
     site.runUntil(() -> !responses.isEmpty());
 
     assertThat(((Response.QueryPage) responses.getFirst()).keys()).hasSize(400);

@@ -11,6 +11,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.RecordStamp;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,7 @@ final class MultiGetTest {
   private void startWriteChain(int step) {
     Update update = Update.builder().set("step", step).build();
     var write = new Request.UpdateRecord(TABLE, KEYS.get(step % KEYS.size()), update, null);
-    site.getRouter(0).submit(write, _ -> startWriteChain(step + 1));
+    site.getRouter(0).submit(write, LocalCaller.NODE, _ -> startWriteChain(step + 1));
   }
 
   private List<RecordData> multiGet(List<String> keys) {
@@ -75,7 +76,10 @@ final class MultiGetTest {
   private void startIncrementChain(String key) {
     Update update = Update.builder().increment("count", 1).build();
     site.getRouter(0)
-        .submit(new Request.UpdateRecord(TABLE, key, update, null), _ -> startIncrementChain(key));
+        .submit(
+            new Request.UpdateRecord(TABLE, key, update, null),
+            LocalCaller.NODE,
+            _ -> startIncrementChain(key));
   }
 
   @Test
@@ -143,7 +147,9 @@ final class MultiGetTest {
   }
 
   private static void startReadChain(FakeSite busySite, int node, Request read) {
-    busySite.getRouter(node).submit(read, _ -> startReadChain(busySite, node, read));
+    busySite
+        .getRouter(node)
+        .submit(read, LocalCaller.NODE, _ -> startReadChain(busySite, node, read));
   }
 
   @Test

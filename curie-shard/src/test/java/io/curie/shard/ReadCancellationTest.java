@@ -8,8 +8,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.CallClient;
-import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +54,7 @@ final class ReadCancellationTest {
 
   private List<Response> submitAndLeave(Request request) {
     List<Response> responses = new ArrayList<>();
-    site.getRouter(0).submit(request, new ClientCallback(responses::add, () -> true));
+    site.getRouter(0).submit(request, LocalCaller.NODE.withClosedCheck(() -> true), responses::add);
     return responses;
   }
 }

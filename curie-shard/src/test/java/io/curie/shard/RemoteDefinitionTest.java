@@ -19,9 +19,10 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
-import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.Scatter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +99,7 @@ final class RemoteDefinitionTest {
         responses.getFirst() instanceof Response.BulkResults bulk
             ? bulk.results().getFirst()
             : responses.getFirst();
-    assertThat(result.equals(ClientCallback.TOKEN_INVALIDATED)).isEqualTo(isRevoked);
+    assertThat(result.equals(Caller.TOKEN_INVALIDATED)).isEqualTo(isRevoked);
     assertThat(site.groups.get(2).changes).hasSize(isRevoked ? 0 : 1);
   }
 
@@ -111,7 +112,7 @@ final class RemoteDefinitionTest {
     isTokenInvalid.set(true);
     site.runUntil(() -> !responses.isEmpty());
 
-    assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
+    assertThat(responses).containsExactly(Caller.TOKEN_INVALIDATED);
     assertThat(site.groups.get(2).changes).isEmpty();
   }
 
@@ -140,7 +141,7 @@ final class RemoteDefinitionTest {
     isTokenInvalid.set(true);
     site.runUntil(() -> !responses.isEmpty());
 
-    assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
+    assertThat(responses).containsExactly(Caller.TOKEN_INVALIDATED);
     assertThat(site.groups.getFirst().changes).hasSize(changeCount);
   }
 
@@ -157,7 +158,7 @@ final class RemoteDefinitionTest {
     site.admitCatalogChange(REMOTE_EPOCHS);
     isTokenInvalid.set(true);
     site.runUntil(() -> !responses.isEmpty());
-    assertThat(responses).containsExactly(ClientCallback.TOKEN_INVALIDATED);
+    assertThat(responses).containsExactly(Caller.TOKEN_INVALIDATED);
   }
 
   @Test
@@ -202,7 +203,7 @@ final class RemoteDefinitionTest {
   private List<Response> submitAsClient(Request request, AtomicBoolean isTokenInvalid) {
     List<Response> responses = new ArrayList<>();
     site.getRouter(GATEWAY_NODE)
-        .submit(request, new ClientCallback(responses::add, () -> false, isTokenInvalid::get));
+        .submit(request, LocalCaller.NODE.withTokenCheck(isTokenInvalid::get), responses::add);
     return responses;
   }
 

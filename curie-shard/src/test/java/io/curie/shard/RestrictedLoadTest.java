@@ -10,7 +10,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.gateway.LocalCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +44,8 @@ final class RestrictedLoadTest {
       site.getRouter(0)
           .submit(
               new Request.Bulk(TABLE, writes, null),
-              new ClientCallback(responses::add, () -> false, () -> false, CLINICS));
+              LocalCaller.NODE.withRestriction(CLINICS),
+              responses::add);
     }
 
     assertThat(responses)

@@ -8,8 +8,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.CallClient;
-import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +119,7 @@ final class TombstoneScanTest {
     site.storeTaskDuration = Duration.ofSeconds(1);
     List<Response> responses = new ArrayList<>();
 
-    site.getRouter(0).submit(DROP, new ClientCallback(responses::add, () -> true));
+    site.getRouter(0).submit(DROP, LocalCaller.NODE.withClosedCheck(() -> true), responses::add);
     site.runFor(Duration.ofSeconds(5));
     int taskCount = site.storeTaskCount;
     site.runFor(Duration.ofSeconds(10));

@@ -6,8 +6,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.CallClient;
-import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ final class VerificationTest {
   @Test
   void reportsTheRemainingWork() {
     site.storeTaskDuration = Duration.ofSeconds(1);
-    site.getRouter(0).submit(VERIFY, responses::add);
+    site.getRouter(0).submit(VERIFY, LocalCaller.NODE, responses::add);
     site.runFor(Duration.ofMillis(4500));
     assertRemaining(3 * 6, 3 * 2);
 
@@ -58,7 +58,7 @@ final class VerificationTest {
   @Test
   void stopsWhenItsClientCloses() {
     site.storeTaskDuration = Duration.ofSeconds(1);
-    site.getRouter(0).submit(VERIFY, new ClientCallback(responses::add, () -> true));
+    site.getRouter(0).submit(VERIFY, LocalCaller.NODE.withClosedCheck(() -> true), responses::add);
     site.runFor(Duration.ofSeconds(5));
 
     assertThat(responses).containsExactly(CallClient.CANCELLED);

@@ -8,11 +8,10 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.gateway.LocalCaller;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,20 +36,6 @@ final class AccessChecker {
     this.keys = keys;
   }
 
-  /** Returns {@code callback} as that of a request whose token has {@code restriction}. */
-  static Consumer<Response> restrictCallback(Restriction restriction, Consumer<Response> callback) {
-    return restriction.isEmpty()
-        ? callback
-        : new ClientCallback(callback, () -> false, () -> false, restriction);
-  }
-
-  /** Returns {@code wrapper} with the restriction of the {@code callback} that it wraps. */
-  static Consumer<Response> wrapCallback(Consumer<Response> callback, Consumer<Response> wrapper) {
-    return ClientCallback.getRestriction(callback).isEmpty()
-        ? wrapper
-        : ClientCallback.wrap(callback, wrapper);
-  }
-
   void startRead(SiteClient client, String key, RandomSource random) {
     Request request =
         random.chooseElement(
@@ -61,24 +46,22 @@ final class AccessChecker {
     History.Read read = history.startRead(client.getSite(), null);
     client.submit(
         request,
-        restrictCallback(
-            READER,
-            response -> {
-              switch (response) {
-                case Response.Found found ->
-                    checkRecords(read, List.of(key), List.of(found.record()));
-                case Response.Records result ->
-                    checkRecords(
-                        read,
-                        List.of(key, keys.getFirst()),
-                        result.records().stream().flatMap(Stream::ofNullable).toList());
-                case Response.RecordPage page ->
-                    checkRecords(read, page.cursor() == null ? keys : List.of(), page.records());
-                case Response.Failure failure when failure.code() == ErrorCode.NOT_FOUND ->
-                    checkRecords(read, List.of(key), List.of());
-                default -> {}
-              }
-            }));
+        LocalCaller.NODE.withRestriction(READER),
+        response -> {
+          switch (response) {
+            case Response.Found found -> checkRecords(read, List.of(key), List.of(found.record()));
+            case Response.Records result ->
+                checkRecords(
+                    read,
+                    List.of(key, keys.getFirst()),
+                    result.records().stream().flatMap(Stream::ofNullable).toList());
+            case Response.RecordPage page ->
+                checkRecords(read, page.cursor() == null ? keys : List.of(), page.records());
+            case Response.Failure failure when failure.code() == ErrorCode.NOT_FOUND ->
+                checkRecords(read, List.of(key), List.of());
+            default -> {}
+          }
+        });
   }
 
   private void checkRecords(

@@ -17,6 +17,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.HistoryRows;
 import io.curie.records.RecordStore;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.simulator.HistoryLossDetector.Origin;
 import io.curie.storage.Store;
 import java.util.ArrayList;
@@ -71,27 +72,25 @@ final class RecordHistoryChecker {
       List<HistoryPage> earlierPages) {
     client.submit(
         request,
-        AccessChecker.restrictCallback(
-            restriction,
-            response -> {
-              if (!(response instanceof HistoryPage page)) {
-                return;
-              }
-              List<HistoryPage> pages = new ArrayList<>(earlierPages);
-              pages.add(page);
-              if (page.cursor() != null) {
-                var next =
-                    new ReadHistory(Schema.TABLE, request.key(), request.limit(), page.cursor());
-                readPages(client, read, restriction, next, pages);
-                return;
-              }
-              List<HistoryEntry> entries =
-                  pages.stream().flatMap(each -> each.entries().stream()).toList();
-              checkEntries(read, request.key(), entries, restriction);
-              if (restriction.isEmpty() && pages.stream().allMatch(HistoryPage::isComplete)) {
-                checkCompleteness(read, request.key(), entries, Set.of());
-              }
-            }));
+        LocalCaller.NODE.withRestriction(restriction),
+        response -> {
+          if (!(response instanceof HistoryPage page)) {
+            return;
+          }
+          List<HistoryPage> pages = new ArrayList<>(earlierPages);
+          pages.add(page);
+          if (page.cursor() != null) {
+            var next = new ReadHistory(Schema.TABLE, request.key(), request.limit(), page.cursor());
+            readPages(client, read, restriction, next, pages);
+            return;
+          }
+          List<HistoryEntry> entries =
+              pages.stream().flatMap(each -> each.entries().stream()).toList();
+          checkEntries(read, request.key(), entries, restriction);
+          if (restriction.isEmpty() && pages.stream().allMatch(HistoryPage::isComplete)) {
+            checkCompleteness(read, request.key(), entries, Set.of());
+          }
+        });
   }
 
   /**

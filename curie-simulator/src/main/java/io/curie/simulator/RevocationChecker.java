@@ -7,6 +7,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.Shard;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -107,6 +108,7 @@ final class RevocationChecker {
         shard ->
             shard.submit(
                 new Request.Get(TABLE, token, null),
+                LocalCaller.NODE,
                 response -> {
                   if (response instanceof Response.Found) {
                     checkToken(node, shard, token);

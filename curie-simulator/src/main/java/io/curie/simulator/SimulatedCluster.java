@@ -6,6 +6,8 @@ import io.curie.protocol.Response;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Tuning;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -195,20 +197,28 @@ final class SimulatedCluster {
     return wipeCounts[site];
   }
 
-  /** Sends {@code request} to a random running node, and calls {@code callback} once, later. */
   void submit(int site, Request request, Consumer<Response> callback) {
+    submit(site, request, LocalCaller.NODE, callback);
+  }
+
+  /** Sends {@code request} to a random running node, and calls {@code callback} once, later. */
+  void submit(int site, Request request, Caller caller, Consumer<Response> callback) {
     List<SimulatedNode> nodes =
         getNodes(site).stream().filter(SimulatedNode::acceptsRequests).toList();
     if (nodes.isEmpty()) {
       var refusal = new Response.Failure(ErrorCode.NO_QUORUM, "no node is running");
       events.schedule(0, () -> callback.accept(refusal));
     } else {
-      submit(random.chooseElement(nodes), request, callback);
+      submit(random.chooseElement(nodes), request, caller, callback);
     }
   }
 
-  /** Calls {@code callback} once, with {@code outcome_unknown} if the node does not respond. */
   void submit(SimulatedNode node, Request request, Consumer<Response> callback) {
+    submit(node, request, LocalCaller.NODE, callback);
+  }
+
+  /** Calls {@code callback} once, with {@code outcome_unknown} if the node does not respond. */
+  void submit(SimulatedNode node, Request request, Caller caller, Consumer<Response> callback) {
     pendingRequestCount++;
     Queue<Consumer<Response>> pending = new ArrayDeque<>(List.of(callback));
     Consumer<Response> completion =
@@ -218,10 +228,7 @@ final class SimulatedCluster {
             pending.remove().accept(response);
           }
         };
-    node.submit(
-        request,
-        AccessChecker.wrapCallback(
-            callback, response -> events.schedule(0, () -> completion.accept(response))));
+    node.submit(request, caller, response -> events.schedule(0, () -> completion.accept(response)));
     events.schedule(REQUEST_TIMEOUT, () -> completion.accept(TIMED_OUT));
   }
 

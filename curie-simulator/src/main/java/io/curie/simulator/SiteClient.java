@@ -2,6 +2,8 @@ package io.curie.simulator;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -33,8 +35,12 @@ final class SiteClient {
     cluster.getEvents().schedule(delay, task);
   }
 
-  /** Calls {@code callback} with the response, unless the site is wiped first. */
   void submit(Request request, Consumer<Response> callback) {
+    submit(request, LocalCaller.NODE, callback);
+  }
+
+  /** Calls {@code callback} with the response, unless the site is wiped first. */
+  void submit(Request request, Caller caller, Consumer<Response> callback) {
     if (!cluster.getIncarnation(site).equals(incarnation)) {
       return;
     }
@@ -44,18 +50,17 @@ final class SiteClient {
     cluster.submit(
         site,
         request,
-        AccessChecker.wrapCallback(
-            callback,
-            response -> {
-              if (response instanceof Response.Failure failure) {
-                checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
-              } else {
-                incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
-              }
-              if (cluster.getIncarnation(site).equals(incarnation)) {
-                callback.accept(response);
-              }
-            }));
+        caller,
+        response -> {
+          if (response instanceof Response.Failure failure) {
+            checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
+          } else {
+            incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
+          }
+          if (cluster.getIncarnation(site).equals(incarnation)) {
+            callback.accept(response);
+          }
+        });
   }
 
   /**

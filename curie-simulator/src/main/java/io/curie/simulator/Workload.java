@@ -10,6 +10,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -229,38 +230,37 @@ final class Workload {
       SiteClient client, Write write, Request request, int retryCount, boolean mayBeApplied) {
     client.submit(
         request,
-        AccessChecker.restrictCallback(
+        LocalCaller.NODE.withRestriction(
             write.kind == Write.Kind.UPDATE && !write.isImport && write.id % 5 == 0
                 ? AccessChecker.WRITER
-                : Restriction.NONE,
-            response -> {
-              boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
-              cluster.log(() -> write + " -> " + response + (isLost ? " (lost)" : ""));
-              ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
-              boolean isPermanent =
-                  code == ErrorCode.PRECONDITION_FAILED
-                      || code == ErrorCode.CONTEXT_REQUIRED
-                      || code == ErrorCode.ERASED;
-              if (isLost
-                  || (code != null
-                      && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
-                if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
-                  startAttempt(client, write, request, retryCount - 1, true);
-                }
-                return;
-              }
-              if (code != null) {
-                history.recordRejection(write, code);
-              } else {
-                history.recordSuccess(write);
-                if (write.kind == Write.Kind.UPDATE) {
-                  addRecent(
-                      acknowledgments,
-                      new Acknowledgment(write, ((Response.Written) response).version()));
-                }
-              }
-              continueSession(client, write.key);
-            }));
+                : Restriction.NONE),
+        response -> {
+          boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
+          cluster.log(() -> write + " -> " + response + (isLost ? " (lost)" : ""));
+          ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
+          boolean isPermanent =
+              code == ErrorCode.PRECONDITION_FAILED
+                  || code == ErrorCode.CONTEXT_REQUIRED
+                  || code == ErrorCode.ERASED;
+          if (isLost
+              || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
+            if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
+              startAttempt(client, write, request, retryCount - 1, true);
+            }
+            return;
+          }
+          if (code != null) {
+            history.recordRejection(write, code);
+          } else {
+            history.recordSuccess(write);
+            if (write.kind == Write.Kind.UPDATE) {
+              addRecent(
+                  acknowledgments,
+                  new Acknowledgment(write, ((Response.Written) response).version()));
+            }
+          }
+          continueSession(client, write.key);
+        });
   }
 
   Write.Content drawContent(String key) {

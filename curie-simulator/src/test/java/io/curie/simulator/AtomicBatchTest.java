@@ -16,6 +16,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
@@ -296,7 +297,8 @@ final class AtomicBatchTest {
     sites.cluster.submit(
         0,
         createBatch(null, List.of(valid, closing)),
-        AccessChecker.restrictCallback(restriction, responses::add));
+        LocalCaller.NODE.withRestriction(restriction),
+        responses::add);
     sites.cluster.awaitResponses();
     assertThat(((Response.Failure) responses.getFirst()).code()).isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(sites.scan(0)).isEmpty();

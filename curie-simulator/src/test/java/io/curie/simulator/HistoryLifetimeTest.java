@@ -25,6 +25,7 @@ import io.curie.protocol.Value;
 import io.curie.records.HistoryRows;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -437,7 +438,8 @@ final class HistoryLifetimeTest {
     sites.cluster.submit(
         0,
         new ReadHistory(TABLE, key, 1000, null),
-        AccessChecker.restrictCallback(new Restriction(List.of(limit), List.of()), responses::add));
+        LocalCaller.NODE.withRestriction(new Restriction(List.of(limit), List.of())),
+        responses::add);
     sites.cluster.awaitResponses();
     return ((HistoryPage) responses.getFirst()).entries();
   }

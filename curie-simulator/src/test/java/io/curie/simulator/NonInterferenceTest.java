@@ -28,6 +28,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
+import io.curie.shard.gateway.LocalCaller;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -353,7 +354,8 @@ final class NonInterferenceTest {
       sentKinds.add(request.getClass());
       sentKinds.add(request.unwrap().getClass());
       List<Response> responses = new ArrayList<>();
-      sites.cluster.submit(0, request, AccessChecker.restrictCallback(restriction, responses::add));
+      sites.cluster.submit(
+          0, request, LocalCaller.NODE.withRestriction(restriction), responses::add);
       sites.cluster.awaitResponses();
       // A query or count may miss the changes of the last second.
       if (request.unwrap() instanceof Request.Write) {

@@ -33,8 +33,8 @@ import io.curie.runtime.Tuning;
 import io.curie.shard.catalog.AccessRules;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.rpc.ClientCallback;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +65,7 @@ final class RestrictedAccessTest {
 
   private Response call(Restriction restriction, Request request) {
     List<Response> responses = new ArrayList<>();
-    sites.cluster.submit(0, request, AccessChecker.restrictCallback(restriction, responses::add));
+    sites.cluster.submit(0, request, LocalCaller.NODE.withRestriction(restriction), responses::add);
     sites.cluster.awaitResponses();
     return responses.getFirst();
   }
@@ -563,7 +563,8 @@ final class RestrictedAccessTest {
       sites.cluster.submit(
           0,
           createKeyedWrite("k", update, isAtomic),
-          new ClientCallback(responses::add, () -> false, () -> false, NORTH, author));
+          LocalCaller.NODE.withRestriction(NORTH).withPrincipal(author),
+          responses::add);
       sites.cluster.awaitResponses();
       sites.update(0, "k", createCase("north"));
     }

@@ -10,7 +10,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.shard.catalog.Credential;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -191,12 +192,11 @@ final class RevocationTest {
         shard ->
             shard.submit(
                 new Request.Bulk(ScriptedCluster.TABLE, writes, null),
-                new ClientCallback(
-                    responses::add,
-                    () -> false,
+                LocalCaller.NODE.withTokenCheck(
                     () ->
                         shard.findCredential(Credential.hashToken(token), node.getWallMillis())
-                            == null)));
+                            == null),
+                responses::add));
     script.runSeconds(0.1);
 
     execute(RevocationChecker.createRevocation(token));
@@ -208,7 +208,7 @@ final class RevocationTest {
     assertThat(script.get(0, "case").fields().get("count").asLong())
         .isLessThanOrEqualTo(revokedCount + 1);
     assertThat(((Response.BulkResults) responses.getFirst()).results())
-        .contains(ClientCallback.TOKEN_INVALIDATED);
+        .contains(Caller.TOKEN_INVALIDATED);
   }
 
   private void revokeDuringSplit() {

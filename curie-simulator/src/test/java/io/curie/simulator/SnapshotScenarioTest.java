@@ -16,6 +16,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
@@ -462,7 +463,8 @@ final class SnapshotScenarioTest {
       sites.cluster.submit(
           0,
           new SnapshotRequest.Read(snapshot, request),
-          AccessChecker.restrictCallback(restriction, responses::add));
+          LocalCaller.NODE.withRestriction(restriction),
+          responses::add);
       sites.runSeconds(1);
     }
 

@@ -90,7 +90,7 @@ final class Stages {
               "Scatter",
               "LeaderWrite",
               "(Write|Get)Service",
-              "ClientCallback",
+              "RequestContext",
               "RecordExecutor",
               "ReplicaServer"),
           new Rule(

@@ -4,6 +4,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.server.oidc.IdentityProvider;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.gateway.Caller;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ public interface Backend {
   }
 
   /** Runs {@code callback} exactly once, possibly during this call. */
-  void submit(Request request, Consumer<Response> callback);
+  void submit(Request request, Caller caller, Consumer<Response> callback);
 
   /** Returns null unless {@code tokenHash} belongs to a valid token. */
   @Nullable Credential findCredential(String tokenHash, long nowMillis);

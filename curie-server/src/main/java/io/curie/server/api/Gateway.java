@@ -1,6 +1,7 @@
 package io.curie.server.api;
 
 import io.curie.crdt.Author;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -26,8 +27,8 @@ import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.GroupCredentials;
 import io.curie.shard.catalog.GroupCredentials.Combination;
 import io.curie.shard.catalog.Role;
+import io.curie.shard.gateway.Caller;
 import io.curie.shard.rpc.CallServer;
-import io.curie.shard.rpc.ClientCallback;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -471,7 +472,7 @@ public final class Gateway {
             || admin.findOperation() == AdminOperation.SALVAGE_READ);
   }
 
-  private final class Call implements Consumer<Response> {
+  private final class Call implements Caller, Consumer<Response> {
     private final Session session;
     private final Request request;
     private final List<Value> invalidKeys;
@@ -482,7 +483,7 @@ public final class Gateway {
     private final @Nullable CallAudit callAudit;
     private Credential credential;
 
-    /** The response that replaces {@link ClientCallback#TOKEN_INVALIDATED}. */
+    /** The response that replaces {@link Caller#TOKEN_INVALIDATED}. */
     private Failure tokenRefusal = UNAUTHENTICATED;
 
     /** Each operation of a bulk may ask for a check, but equal groups give the same result. */
@@ -514,7 +515,7 @@ public final class Gateway {
         respond(CallServer.EXPIRED);
       } else if (limits.hasWaitedTooLong(startNanos)) {
         respond(OVERLOADED);
-      } else if (recheckToken()) {
+      } else if (hasInvalidToken()) {
         respond(tokenRefusal);
       } else {
         submit(wrappedRequest);
@@ -522,14 +523,22 @@ public final class Gateway {
     }
 
     void submit(Request wrappedRequest) {
-      var client =
-          new ClientCallback(
-              this,
-              session::isClosed,
-              this::recheckToken,
-              credential.getRestriction(),
-              new Author(credential.name(), session.getUser(), null));
-      loop.runGuarded(() -> backend.submit(wrappedRequest, client));
+      loop.runGuarded(() -> backend.submit(wrappedRequest, this, this));
+    }
+
+    @Override
+    public Author principal() {
+      return new Author(credential.name(), session.getUser(), null);
+    }
+
+    @Override
+    public Restriction restriction() {
+      return credential.getRestriction();
+    }
+
+    @Override
+    public boolean hasClosed() {
+      return session.isClosed();
     }
 
     @Nullable Failure findRefusal() {
@@ -567,7 +576,8 @@ public final class Gateway {
     }
 
     /** Returns true, and sets {@link #tokenRefusal}, if the token no longer allows the request. */
-    boolean recheckToken() {
+    @Override
+    public boolean hasInvalidToken() {
       List<Credential> groups = listGroups(session);
       if (groups.isEmpty() || !groups.equals(checkedGroups)) {
         checkedGroups = groups;
@@ -589,7 +599,7 @@ public final class Gateway {
     @Override
     public void accept(Response result) {
       if (!isReadOnly) {
-        respond(ClientCallback.TOKEN_INVALIDATED.equals(result) ? tokenRefusal : result);
+        respond(Caller.TOKEN_INVALIDATED.equals(result) ? tokenRefusal : result);
         return;
       }
       // A read can wait for minutes, or through a pause, during which its token may be revoked, or

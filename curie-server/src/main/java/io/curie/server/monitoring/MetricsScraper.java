@@ -10,6 +10,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.server.api.Backend;
 import io.curie.server.net.TlsContexts;
+import io.curie.shard.gateway.LocalCaller;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -122,6 +123,7 @@ public final class MetricsScraper {
         () ->
             shard.submit(
                 STATUS_REQUEST,
+                LocalCaller.NODE,
                 response ->
                     status.complete(
                         response instanceof Response.Admin admin ? admin.result() : Value.NULL)));

@@ -32,7 +32,8 @@ import io.curie.server.net.ShardLoop;
 import io.curie.server.net.StallDetector;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.support.Polling;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -80,6 +81,7 @@ final class GatewayTest implements Backend {
   private Runnable epochListener = () -> {};
   private Runnable submitListener = () -> {};
   private Consumer<Response> responder;
+  private Caller caller = LocalCaller.NODE;
   private Consumer<Boolean> refreshCallback;
 
   @BeforeEach
@@ -236,11 +238,11 @@ final class GatewayTest implements Backend {
   @Test
   void writeThatARevocationHasStoppedIsUnauthenticated() {
     startRequest(new Request.DeleteRecord("cases", "case-17", null, null));
-    assertThat(ClientCallback.hasInvalidToken(responder)).isFalse();
+    assertThat(caller.hasInvalidToken()).isFalse();
     role = null;
-    assertThat(ClientCallback.hasInvalidToken(responder)).isTrue();
+    assertThat(caller.hasInvalidToken()).isTrue();
 
-    runOnLoop(() -> responder.accept(ClientCallback.TOKEN_INVALIDATED));
+    runOnLoop(() -> responder.accept(Caller.TOKEN_INVALIDATED));
     assertThat(responses)
         .map(response -> ((Response.Failure) response).code())
         .containsExactly(ErrorCode.UNAUTHENTICATED);
@@ -251,12 +253,12 @@ final class GatewayTest implements Backend {
   void writeThatALostPermissionHasStoppedIsForbidden(Role currentRole, String currentTable) {
     startRequest(new Request.DeleteRecord("cases", "case-17", null, null));
     role = Role.WRITE;
-    assertThat(ClientCallback.hasInvalidToken(responder)).isFalse();
+    assertThat(caller.hasInvalidToken()).isFalse();
     role = currentRole;
     tables = List.of(currentTable);
-    assertThat(ClientCallback.hasInvalidToken(responder)).isTrue();
+    assertThat(caller.hasInvalidToken()).isTrue();
 
-    runOnLoop(() -> responder.accept(ClientCallback.TOKEN_INVALIDATED));
+    runOnLoop(() -> responder.accept(Caller.TOKEN_INVALIDATED));
     assertThat(responses)
         .map(response -> ((Response.Failure) response).code())
         .containsExactly(ErrorCode.FORBIDDEN);
@@ -632,7 +634,8 @@ final class GatewayTest implements Backend {
   }
 
   @Override
-  public void submit(Request request, Consumer<Response> callback) {
+  public void submit(Request request, Caller submitter, Consumer<Response> callback) {
+    caller = submitter;
     responder = callback;
     submitListener.run();
   }

@@ -14,6 +14,7 @@ import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.CopyMark;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.record.GetService;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
@@ -76,6 +77,7 @@ public final class CatalogService {
       Catalog catalog,
       Request.PutTable request,
       TableDropService drops,
+      RequestContext context,
       Consumer<Response> callback) {
     var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
@@ -91,7 +93,8 @@ public final class CatalogService {
               table,
               isDefault,
               optionChanges,
-              current -> putTable(current, request, drops, callback),
+              current -> putTable(current, request, drops, context, callback),
+              context,
               callback)
           .start(catalog);
     } else {
@@ -138,8 +141,8 @@ public final class CatalogService {
       return;
     }
     String key = keys.next();
-    gets.getRecord(
-        new Request.Get(Limits.SYSTEM_TABLE, key, null),
+    gets.getCatalogRecord(
+        key,
         response -> {
           if (response instanceof Response.Found found) {
             contexts.put(key, found.record().context());

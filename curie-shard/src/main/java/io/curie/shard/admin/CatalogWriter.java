@@ -6,14 +6,11 @@ import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
-import io.curie.shard.catalog.Catalog;
-import io.curie.shard.overload.RequestSize;
 import io.curie.shard.record.WriteService;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.LeaderWrite;
@@ -28,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * once, whichever catalog a late attempt has read.
  */
 public final class CatalogWriter {
-  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
-
   /** No such record exists, so only the refusal is recorded. */
   private static final CatalogChange NO_CHANGE =
       new CatalogChange("absent", Value.from(List.of()), Requirement.EXISTS);
@@ -157,10 +152,9 @@ public final class CatalogWriter {
     if (isExpired.getAsBoolean()) {
       onFailure.accept(convertFailure(index, CallServer.EXPIRED));
     } else if (group == null || isCompleting) {
-      Request.RecordWrite write = change.toRequest();
-      writes.write(SYSTEM_TABLE, write, RequestSize.of(write), onResult);
+      writes.writeCatalogRecord(change.toRequest(), /* id= */ null, onResult);
     } else {
-      writes.write(SYSTEM_TABLE, change.toRequest(), WriteId.of(group, index, digest), onResult);
+      writes.writeCatalogRecord(change.toRequest(), WriteId.of(group, index, digest), onResult);
     }
   }
 }

@@ -8,7 +8,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
@@ -30,7 +30,10 @@ public record TableDropService(
 
   /** Drops a table through {@code requestService}, which has the request's idempotency key. */
   public void dropTable(
-      CatalogService requestService, AdminArguments arguments, Consumer<Response> callback) {
+      CatalogService requestService,
+      AdminArguments arguments,
+      RequestContext context,
+      Consumer<Response> callback) {
     arguments.checkNames("table");
     String table = arguments.getString("table");
     var marker = CatalogChange.put(Catalog.getDropKey(table), Value.from(List.of()));
@@ -39,10 +42,12 @@ public record TableDropService(
             ErrorCode.PRECONDITION_FAILED, "table " + table + " has records; delete them first");
     withResolvedTable(
         table,
+        context,
         callback,
         catalog ->
             checkEmpty(
                 catalog.getTable(table).name(),
+                context,
                 callback,
                 isEmpty -> {
                   if (isEmpty) {
@@ -58,13 +63,15 @@ public record TableDropService(
    * that has a record. If it stays dropped, {@code action} gets its definitions and no others.
    */
   public void withResolvedTable(
-      String table, Consumer<Response> callback, Consumer<Catalog> action) {
+      String table, RequestContext context, Consumer<Response> callback, Consumer<Catalog> action) {
     withTable(
         table,
+        context,
         callback,
         catalog -> {
           if (catalog.getDroppedTables().contains(table)) {
-            resolveDrop(table, callback, () -> withTable(table, callback, action));
+            resolveDrop(
+                table, context, callback, () -> withTable(table, context, callback, action));
           } else {
             action.accept(catalog);
           }
@@ -72,21 +79,25 @@ public record TableDropService(
   }
 
   /** Like {@link #withResolvedTable}, for all tables. The catalog omits the dropped ones. */
-  public void withResolvedTables(Consumer<Response> callback, Consumer<Catalog> action) {
+  public void withResolvedTables(
+      RequestContext context, Consumer<Response> callback, Consumer<Catalog> action) {
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
           if (catalog.omitsDroppedTables()) {
             Runnable finish = () -> catalogService.withCurrentCatalog(callback, action);
             findCandidates(
-                catalog, callback, candidates -> resolveDrops(candidates, callback, finish));
+                catalog,
+                callback,
+                candidates -> resolveDrops(candidates, context, callback, finish));
           } else {
             action.accept(catalog);
           }
         });
   }
 
-  private void withTable(String table, Consumer<Response> callback, Consumer<Catalog> action) {
+  private void withTable(
+      String table, RequestContext context, Consumer<Response> callback, Consumer<Catalog> action) {
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
@@ -96,10 +107,12 @@ public record TableDropService(
           }
           readTable(
               table,
+              context,
               callback,
               own -> {
                 if (own.findTable(table) != null) {
-                  withTable(table, callback, action); // It was created after the first read.
+                  withTable(
+                      table, context, callback, action); // It was created after the first read.
                 } else {
                   action.accept(own.getDroppedTables().isEmpty() ? catalog : own);
                 }
@@ -108,9 +121,10 @@ public record TableDropService(
   }
 
   /** {@code callback} receives the failure of the read, or the one that {@code action} throws. */
-  private void readTable(String table, Consumer<Response> callback, Consumer<Catalog> action) {
+  private void readTable(
+      String table, RequestContext context, Consumer<Response> callback, Consumer<Catalog> action) {
     Scatter.start(
-        siteClient.forClient(callback),
+        context.addCancellation(siteClient),
         Partitioner.SYSTEM_PARTITION,
         ReplicaReply.Definitions.class,
         new ReplicaRequest.ReadTable(table),
@@ -147,7 +161,11 @@ public record TableDropService(
         onFailure);
   }
 
-  private void resolveDrops(List<String> tables, Consumer<Response> onFailure, Runnable onSuccess) {
+  private void resolveDrops(
+      List<String> tables,
+      RequestContext context,
+      Consumer<Response> onFailure,
+      Runnable onSuccess) {
     if (tables.isEmpty()) {
       onSuccess.run();
       return;
@@ -155,42 +173,46 @@ public record TableDropService(
     List<String> batch = tables.subList(0, Math.min(tables.size(), CONCURRENT_SCAN_COUNT));
     List<Response> results = new ArrayList<>();
     Consumer<Response> onResult =
-        ClientCallback.wrap(
-            onFailure,
-            result -> {
-              results.add(result);
-              if (results.size() < batch.size()) {
-                return;
-              }
-              results.removeIf(Response.Done.class::isInstance);
-              if (!results.isEmpty()) {
-                onFailure.accept(results.getFirst());
+        result -> {
+          results.add(result);
+          if (results.size() < batch.size()) {
+            return;
+          }
+          results.removeIf(Response.Done.class::isInstance);
+          if (!results.isEmpty()) {
+            onFailure.accept(results.getFirst());
 
-              } else {
-                resolveDrops(tables.subList(batch.size(), tables.size()), onFailure, onSuccess);
-              }
-            });
+          } else {
+            resolveDrops(
+                tables.subList(batch.size(), tables.size()), context, onFailure, onSuccess);
+          }
+        };
     batch.forEach(
-        table -> resolveCandidate(table, onResult, () -> onResult.accept(new Response.Done())));
+        table ->
+            resolveCandidate(table, context, onResult, () -> onResult.accept(new Response.Done())));
   }
 
   /** Only a record that is found after the marker undoes the drop, so it is looked for again. */
-  private void resolveCandidate(String table, Consumer<Response> onFailure, Runnable onSuccess) {
+  private void resolveCandidate(
+      String table, RequestContext context, Consumer<Response> onFailure, Runnable onSuccess) {
     checkEmpty(
         table,
+        context,
         onFailure,
         isEmpty -> {
           if (isEmpty) {
             onSuccess.run();
           } else {
-            withResolvedTable(table, onFailure, _ -> onSuccess.run());
+            withResolvedTable(table, context, onFailure, _ -> onSuccess.run());
           }
         });
   }
 
-  private void resolveDrop(String table, Consumer<Response> onFailure, Runnable onSuccess) {
+  private void resolveDrop(
+      String table, RequestContext context, Consumer<Response> onFailure, Runnable onSuccess) {
     checkEmpty(
         table,
+        context,
         onFailure,
         isEmpty -> {
           if (isEmpty) {
@@ -209,7 +231,12 @@ public record TableDropService(
         });
   }
 
-  private void checkEmpty(String table, Consumer<Response> onFailure, Consumer<Boolean> onSuccess) {
-    new EmptinessCheck(siteClient.forClient(onFailure), table, onFailure, onSuccess).startScan();
+  private void checkEmpty(
+      String table,
+      RequestContext context,
+      Consumer<Response> onFailure,
+      Consumer<Boolean> onSuccess) {
+    new EmptinessCheck(context.addCancellation(siteClient), table, onFailure, onSuccess)
+        .startScan();
   }
 }

@@ -8,6 +8,7 @@ import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.CopyMark;
 import io.curie.shard.catalog.FormerWrites;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
@@ -32,6 +33,7 @@ record TableRecreation(
     boolean isDefault,
     List<CatalogChange> optionChanges,
     Consumer<Catalog> restart,
+    RequestContext context,
     Consumer<Response> callback) {
   void start(Catalog catalog) {
     List<String> keys = catalog.listDroppedKeys(table.name());
@@ -58,7 +60,7 @@ record TableRecreation(
       confirmDrop(keys, contexts, isUnused, List.of());
       return;
     }
-    SiteClient siteClient = drops.siteClient().forClient(callback);
+    SiteClient siteClient = context.addCancellation(drops.siteClient());
     Scatter.start(
         siteClient,
         /* reservation= */ null,
@@ -88,6 +90,7 @@ record TableRecreation(
       List<CatalogChange> firstChanges) {
     drops.withResolvedTable(
         table.name(),
+        context,
         callback,
         catalog -> {
           if (catalog.getDroppedTables().contains(table.name())

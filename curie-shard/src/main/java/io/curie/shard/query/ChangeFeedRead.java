@@ -10,10 +10,10 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Change;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.record.GetService;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +50,7 @@ public final class ChangeFeedRead {
 
   private final SiteClient siteClient;
 
-  /** Gives each round its own cancellation, so that a long poll's last round still answers. */
-  private final Supplier<SiteClient> roundClient;
-
+  private final RequestContext context;
   private final Tokens tokens;
   private final int actor;
   private final Request.ReadChanges request;
@@ -77,15 +74,15 @@ public final class ChangeFeedRead {
    * @throws CurieException if the request's cursor is invalid here
    */
   public ChangeFeedRead(
-      SiteClient siteClient,
       GetService gets,
       FeedWatcher watcher,
       Tokens tokens,
       int actor,
       Request.ReadChanges request,
+      RequestContext context,
       Consumer<Response> callback) {
-    this.siteClient = siteClient;
-    roundClient = () -> siteClient.forClient(callback);
+    this.context = context;
+    siteClient = context.getSiteClient();
     this.gets = gets;
     this.watcher = watcher;
     this.tokens = tokens;
@@ -96,8 +93,7 @@ public final class ChangeFeedRead {
     // A retry resolves the current position again, and would skip the changes of the wait.
     long waitMillis = request.isFromCurrentPosition() ? 0 : request.waitMillis();
     long deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(waitMillis));
-    isWaitOver =
-        () -> siteClient.hasPassed(deadlineNanos) || ClientCallback.hasClientClosed(callback);
+    isWaitOver = () -> siteClient.hasPassed(deadlineNanos) || context.hasClientClosed();
     byte[] token = request.cursor();
     FeedCursor cursor =
         token == null || request.isFromCurrentPosition()
@@ -109,6 +105,11 @@ public final class ChangeFeedRead {
     progress =
         new FeedProgress(cursor.moveTo(actor, request.options().allowsAnySite()), siteClient);
     scanCursor = token == null ? PageCursor.createInitial(progress.getPartitions()) : cursor.scan();
+  }
+
+  /** Gives each round its own cancellation, so that a long poll's last round still answers. */
+  private SiteClient createRoundClient() {
+    return context.createCancellableClient();
   }
 
   public void startRead() {
@@ -147,7 +148,7 @@ public final class ChangeFeedRead {
   private void startRound() {
     int limit = scanCursor == null ? request.limit() : Math.ceilDiv(request.limit(), 2);
     progress.readRound(
-        roundClient.get(),
+        createRoundClient(),
         watcher.getEpochs(),
         reservation,
         new FeedProgress.Selection(request.table(), limit, request.options()),
@@ -199,7 +200,8 @@ public final class ChangeFeedRead {
     var parameters =
         new PageRead.Parameters(
             source, limit, true, request.options().fields(), request.options().omitsContext());
-    new PageRead(roundClient.get(), reservation, changeBytes, parameters, cursor, onPage, callback)
+    new PageRead(
+            createRoundClient(), reservation, changeBytes, parameters, cursor, onPage, callback)
         .startRound();
   }
 
@@ -255,6 +257,7 @@ public final class ChangeFeedRead {
     gets.getRecord(
         new Request.Get(
             request.table(), key, request.options().fields(), request.options().omitsContext()),
+        context,
         response -> {
           if (response instanceof Response.Failure failure
               && failure.code() != ErrorCode.NOT_FOUND) {

@@ -6,7 +6,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.cache.ReplacedIndexes;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.gateway.RequestContext;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,24 +37,26 @@ public record IndexSelection(
         : new IndexSelection(queries, index, serving, List.of(serving));
   }
 
-  public void query(Request.Query request, boolean allowsStaleness, Consumer<Response> callback) {
+  public void query(Request.Query request, RequestContext context, Consumer<Response> callback) {
     execute(
         request.cursor() == null
             ? servingPredecessor
             : predecessors.stream()
-                .filter(predecessor -> queries.hasCursorOf(predecessor, request))
+                .filter(predecessor -> queries.hasCursorOf(predecessor, request, context))
                 .findFirst()
                 .orElse(null),
         request.cursor() != null,
-        (selected, onResponse) -> queries.query(selected, request, allowsStaleness, onResponse),
+        (selected, onResponse) -> queries.query(selected, request, context, onResponse),
+        context,
         callback);
   }
 
-  public void count(Request.Count request, boolean allowsStaleness, Consumer<Response> callback) {
+  public void count(Request.Count request, RequestContext context, Consumer<Response> callback) {
     execute(
         servingPredecessor,
         /* hasCursor= */ false,
-        (selected, onResponse) -> queries.count(selected, request, allowsStaleness, onResponse),
+        (selected, onResponse) -> queries.count(selected, request, context, onResponse),
+        context,
         callback);
   }
 
@@ -62,10 +64,10 @@ public record IndexSelection(
       @Nullable IndexDefinition predecessor,
       boolean hasCursor,
       BiConsumer<IndexDefinition, Consumer<Response>> operation,
+      RequestContext context,
       Consumer<Response> callback) {
     if (predecessor == null
-        || predecessor.fields().stream()
-            .anyMatch(ClientCallback.getRestriction(callback)::hidesField)) {
+        || predecessor.fields().stream().anyMatch(context.getRestriction()::hidesField)) {
       operation.accept(index, callback);
       return;
     }
@@ -81,7 +83,7 @@ public record IndexSelection(
             callback.accept(response);
           }
         };
-    if (!tryStart(() -> operation.accept(predecessor, ClientCallback.wrap(callback, onResponse)))) {
+    if (!tryStart(() -> operation.accept(predecessor, onResponse))) {
       operation.accept(index, callback);
     }
   }

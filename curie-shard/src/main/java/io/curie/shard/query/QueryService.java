@@ -16,8 +16,8 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Where;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.query.QueryEpochs.Bound;
-import io.curie.shard.replica.Tokens;
 import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
@@ -25,6 +25,7 @@ import io.curie.shard.rpc.PageSourceCodec;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaSelector;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.SnapshotRef;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +52,10 @@ public final class QueryService {
     Response create(PageRead.Result page, byte @Nullable [] cursor);
   }
 
-  private final SiteClient siteClient;
+  private final ReplicaSelector selector;
+  private final Function<List<Long>, Map<String, Long>> siteNamer;
   private final QueryEpochs epochs;
-  private final Tokens tokens;
+
   private final SiteCounter counter;
   private final TermRouter router;
   private final FanOutCache fanOuts = new FanOutCache();
@@ -60,46 +63,32 @@ public final class QueryService {
   private Map<String, Long> timesBySiteName = Map.of();
 
   public QueryService(
-      SiteClient siteClient,
-      EpochService epochs,
-      Tokens tokens,
-      SiteCounter counter,
-      TermRouter router) {
-    this.siteClient = siteClient;
+      SiteClient siteClient, EpochService epochs, SiteCounter counter, TermRouter router) {
+
+    selector = siteClient.selector();
+    siteNamer = siteClient::nameOtherSites;
     this.epochs = new QueryEpochs(siteClient, epochs);
-    this.tokens = tokens;
+
     this.counter = counter;
     this.router = router;
-  }
-
-  private QueryService(QueryService shared, SiteClient siteClient, Tokens tokens) {
-    this.siteClient = siteClient;
-    this.tokens = tokens;
-    epochs = shared.epochs;
-    counter = shared.counter;
-    router = shared.router;
-  }
-
-  /** Returns the service of one request with a restricted token or a snapshot. */
-  public QueryService withClient(SiteClient restrictedClient, Tokens encryptingTokens) {
-    return new QueryService(this, restrictedClient, encryptingTokens);
   }
 
   public void query(
       IndexDefinition index,
       Request.Query request,
-      boolean allowsStaleness,
+      RequestContext context,
       Consumer<Response> callback) {
     byte[] token = request.cursor();
     if (token != null
-        && tokens.findPayload(getQueryScope(index, request), token) != null
-        && !hasCursorOf(index, request)) {
+        && context.getCursorTokens().findPayload(getQueryScope(index, request, context), token)
+            != null
+        && !hasCursorOf(index, request, context)) {
       throw INDEX_REPLACED.toException();
     }
     request.where().resolve(index.fields());
-    Bound bound = selectBound(allowsStaleness);
+    Bound bound = selectBound(context, context.allowsStaleness());
     if (request.cursor() == null
-        && allowsStaleness
+        && context.allowsStaleness()
         && isLargeSite()
         && router.isSelective(index, request.where())) {
       findRoute(
@@ -111,18 +100,24 @@ public final class QueryService {
                   request,
                   route.partitions(),
                   bound.limitAsOf(route.asOfMillis()),
+                  context,
                   callback),
+          context,
           callback);
     } else {
-      readMatches(index, request, siteClient.getAllPartitions(), bound, callback);
+      readMatches(
+          index, request, context.getSiteClient().getAllPartitions(), bound, context, callback);
     }
   }
 
   /** Returns whether the cursor of {@code request} came from a query of {@code index}. */
-  boolean hasCursorOf(IndexDefinition index, Request.Query request) {
+  boolean hasCursorOf(IndexDefinition index, Request.Query request, RequestContext context) {
     var source = new PageSource.Matches(index, request.where(), getHitOrder(request));
-    return tokens.findPayload(
-            getScope(source), Objects.requireNonNull(unwrapCursor(index, request)))
+    return context
+            .getCursorTokens()
+            .findPayload(
+                getScope(context, source),
+                Objects.requireNonNull(unwrapCursor(index, request, context)))
         != null;
   }
 
@@ -130,24 +125,33 @@ public final class QueryService {
    * A query's cursor wraps that of its definition, so it stays authentic after a replacement. The
    * cursors of format version 4 have no wrapper.
    */
-  private byte @Nullable [] unwrapCursor(IndexDefinition index, Request.Query request) {
+  private byte @Nullable [] unwrapCursor(
+      IndexDefinition index, Request.Query request, RequestContext context) {
     byte[] token = request.cursor();
     ByteReader payload =
-        token == null ? null : tokens.findPayload(getQueryScope(index, request), token);
+        token == null
+            ? null
+            : context.getCursorTokens().findPayload(getQueryScope(index, request, context), token);
     return payload == null ? token : payload.readRaw(payload.remaining());
   }
 
   private byte @Nullable [] wrapCursor(
-      IndexDefinition index, Request.Query request, byte @Nullable [] cursor) {
+      IndexDefinition index,
+      Request.Query request,
+      RequestContext context,
+      byte @Nullable [] cursor) {
     return cursor == null
         ? null
-        : tokens.sign(getQueryScope(index, request), new ByteWriter().writeRaw(cursor));
+        : context
+            .getCursorTokens()
+            .sign(getQueryScope(index, request, context), new ByteWriter().writeRaw(cursor));
   }
 
   /** No definition is without fields, so this is the scope of no other token. */
-  private byte[] getQueryScope(IndexDefinition index, Request.Query request) {
+  private byte[] getQueryScope(
+      IndexDefinition index, Request.Query request, RequestContext context) {
     var name = new IndexDefinition(index.table(), index.name(), List.of());
-    return getScope(new PageSource.Matches(name, request.where(), getHitOrder(request)));
+    return getScope(context, new PageSource.Matches(name, request.where(), getHitOrder(request)));
   }
 
   private static HitOrder getHitOrder(Request.Query request) {
@@ -163,16 +167,17 @@ public final class QueryService {
       Request.Query request,
       BitSet partitions,
       Bound bound,
+      RequestContext context,
       Consumer<Response> callback) {
     HitOrder order = getHitOrder(request);
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
     boolean isRouted =
-        partitions.cardinality() < siteClient.environment().cluster().partitionCount();
+        partitions.cardinality() < context.getSiteClient().environment().cluster().partitionCount();
     FanOutCache.Entry cached =
-        isRouted || order != HitOrder.UNORDERED || siteClient.selector().getCoverSize() == 1
+        isRouted || order != HitOrder.UNORDERED || selector.getCoverSize() == 1
             ? null
-            : fanOuts.getEntry(source, request.limit());
+            : selectFanOutCache(context).getEntry(source, request.limit());
     int fanOut = cached == null ? Integer.MAX_VALUE : cached.getFanOut();
     readPage(
         new PageRead.Parameters(
@@ -183,37 +188,45 @@ public final class QueryService {
             request.omitsContext(),
             bound.minEpoch(),
             fanOut),
-        unwrapCursor(index, request),
+        unwrapCursor(index, request, context),
         partitions,
+        context,
         callback,
         (page, cursor) -> {
           if (cursor != null
               && page.rows().size() < request.limit()
               && !source.hasFilter()
-              && seesAllRecords()) {
+              && seesAllRecords(context)) {
             // Without a filter, a query's page may be short only at the end.
-            return siteClient.replies().getLimits().createTooLargeFailure();
+            return context.getSiteClient().replies().getLimits().createTooLargeFailure();
           }
           if (request.cursor() == null && cached != null) {
             cached.recordFanOut(page.fanOut());
           }
-          if (request.cursor() == null && isLargeSite() && seesAllRecords()) {
+          if (request.cursor() == null && isLargeSite() && seesAllRecords(context)) {
             router.recordResult(
                 index, request.where(), cursor == null ? page.rows().size() : Long.MAX_VALUE);
           }
           return new Response.QueryPage(
               getKeys(page),
               includesRecords ? getRecords(page) : null,
-              wrapCursor(index, request, cursor),
+              wrapCursor(index, request, context, cursor),
               /* indexing= */ false,
               nameSites(bound.asOfMillis()));
         });
   }
 
-  public void scan(Request.Scan request, Consumer<Response> callback) {
+  /** A restriction or a snapshot changes how many partitions a page needs. */
+  private FanOutCache selectFanOutCache(RequestContext context) {
+    return context.getRestriction().isEmpty() && context.getSnapshot() == null
+        ? fanOuts
+        : new FanOutCache();
+  }
+
+  public void scan(Request.Scan request, RequestContext context, Consumer<Response> callback) {
     var source = new PageSource.AllRecords(request.table());
     var partitions = new BitSet();
-    siteClient.getAllPartitions().stream()
+    context.getSiteClient().getAllPartitions().stream()
         .filter(request.segment()::containsPartition)
         .forEach(partitions::set);
     readPage(
@@ -221,16 +234,19 @@ public final class QueryService {
             source, request.limit(), true, request.fields(), request.omitsContext()),
         request.cursor(),
         partitions,
+        context,
         callback,
         (page, cursor) -> new Response.RecordPage(getRecords(page), cursor));
   }
 
-  public void listConflicts(Request.ListConflicts request, Consumer<Response> callback) {
+  public void listConflicts(
+      Request.ListConflicts request, RequestContext context, Consumer<Response> callback) {
     var source = new PageSource.Conflicts(request.table(), request.field());
     readPage(
         new PageRead.Parameters(source, request.limit(), false, null, /* omitsContext= */ true),
         request.cursor(),
-        siteClient.getAllPartitions(),
+        context.getSiteClient().getAllPartitions(),
+        context,
         callback,
         (page, cursor) -> new Response.KeyPage(getKeys(page), cursor));
   }
@@ -238,18 +254,18 @@ public final class QueryService {
   public void count(
       IndexDefinition index,
       Request.Count request,
-      boolean allowsStaleness,
+      RequestContext context,
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
     var _ = new TermGroups(index.fields(), request.groupings()); // Validates the fields.
     var query =
         new CountQuery(index, request.where(), request.groupings(), request.aggregatedField());
     Consumer<ReplicaReply> onReply =
-        reply -> callback.accept(createResponse(query, request.topCount(), reply));
-    Bound bound = selectBound(allowsStaleness);
-    SiteClient client = siteClient.forClient(callback);
-    if (!allowsStaleness || !isLargeSite() || !seesAllRecords()) {
-      SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
+        reply -> callback.accept(createResponse(context, query, request.topCount(), reply));
+    Bound bound = selectBound(context, context.allowsStaleness());
+    SiteClient client = context.createCancellableClient();
+    if (!context.allowsStaleness() || !isLargeSite() || !seesAllRecords(context)) {
+      SiteCounter.count(client, query, context.getSiteClient().getAllPartitions(), bound, onReply);
     } else if (router.isSelective(index, request.where())) {
       findRoute(
           index,
@@ -257,12 +273,14 @@ public final class QueryService {
           route ->
               SiteCounter.count(
                   client, query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
+          context,
           callback);
     } else {
       epochs.findCatchUpEpoch(
           catchUpEpoch -> {
             if (catchUpEpoch == null) {
-              SiteCounter.count(client, query, siteClient.getAllPartitions(), bound, onReply);
+              SiteCounter.count(
+                  client, query, context.getSiteClient().getAllPartitions(), bound, onReply);
             } else {
               counter.countShared(
                   new ReplicaRequest.CountSite(query, catchUpEpoch), client.isCancelled(), onReply);
@@ -275,24 +293,27 @@ public final class QueryService {
       IndexDefinition index,
       Where where,
       Consumer<ReplicaReply.Route> onRoute,
+      RequestContext context,
       Consumer<Response> callback) {
     epochs.findCatchUpEpoch(
         catchUpEpoch -> {
           if (catchUpEpoch == null) {
             onRoute.accept(
                 new ReplicaReply.Route(
-                    siteClient.getAllPartitions(), selectBound(false).asOfMillis()));
+                    context.getSiteClient().getAllPartitions(),
+                    selectBound(context, false).asOfMillis()));
           } else {
             router.findRoute(index, where, catchUpEpoch, onRoute, callback);
           }
         });
   }
 
-  private Response createResponse(CountQuery query, int topCount, ReplicaReply reply) {
+  private Response createResponse(
+      RequestContext context, CountQuery query, int topCount, ReplicaReply reply) {
     if (!(reply instanceof ReplicaReply.SiteCounts(var counts, List<Long> asOfMillis, _))) {
       return ((ReplicaReply.Failed) reply).failure();
     }
-    if (isLargeSite() && seesAllRecords()) {
+    if (isLargeSite() && seesAllRecords(context)) {
       router.recordResult(query.index(), query.where(), counts.total());
     }
     List<ReplicaReply.Group> selected = counts.groups();
@@ -326,21 +347,21 @@ public final class QueryService {
     }
   }
 
-  private Bound selectBound(boolean allowsStaleness) {
-    SnapshotRef snapshot = siteClient.snapshot();
+  private Bound selectBound(RequestContext context, boolean allowsStaleness) {
+    SnapshotRef snapshot = context.getSnapshot();
     return snapshot == null
         ? epochs.selectBound(allowsStaleness)
         : new Bound(Partition.CURRENT_EPOCH, snapshot.asOfMillis());
   }
 
   /** Other requests can share only results that no restriction has filtered. */
-  private boolean seesAllRecords() {
-    return !siteClient.restriction().limitsRecords();
+  private static boolean seesAllRecords(RequestContext context) {
+    return !context.getSiteClient().restriction().limitsRecords();
   }
 
   /** A smaller site covers all partitions with two nodes, so routing would save no call. */
   private boolean isLargeSite() {
-    return siteClient.selector().getNodeCount() >= CatchUp.MIN_CACHING_NODE_COUNT;
+    return selector.getNodeCount() >= CatchUp.MIN_CACHING_NODE_COUNT;
   }
 
   /**
@@ -352,6 +373,7 @@ public final class QueryService {
       PageRead.Parameters parameters,
       byte @Nullable [] token,
       BitSet partitions,
+      RequestContext context,
       Consumer<Response> callback,
       ResponseFactory responseFactory) {
     PageSource source = parameters.source();
@@ -359,17 +381,22 @@ public final class QueryService {
     GroupSavepoints savepoints = null;
     if (token != null) {
       ByteReader payload =
-          tokens.verify(getScope(source), token, "cursor is malformed or belongs to another query");
+          context
+              .getCursorTokens()
+              .verify(
+                  getScope(context, source),
+                  token,
+                  "cursor is malformed or belongs to another query");
       cursor = PageCursorCodec.decode(payload);
       savepoints = payload.hasRemaining() ? GroupSavepointsCodec.decode(payload) : null;
     }
-    Reservation reservation = siteClient.replies().createReservation();
+    Reservation reservation = context.getSiteClient().replies().createReservation();
     Consumer<Response> respond = reservation.releaseBefore(callback);
     Consumer<PageRead.Result> onPage =
-        page -> respond.accept(responseFactory.create(page, signCursor(source, page)));
+        page -> respond.accept(responseFactory.create(page, signCursor(context, source, page)));
     var read =
         new PageRead(
-            siteClient.forClient(callback),
+            context.createCancellableClient(),
             reservation,
             /* heldBytes= */ 0,
             parameters,
@@ -377,14 +404,15 @@ public final class QueryService {
             onPage,
             respond);
     if (source instanceof PageSource.Matches(IndexDefinition index, Where where, _)
-        && siteClient.snapshot() == null
+        && context.getSnapshot() == null
         && where.countFixedFields(index.fields()) < index.fields().size()) {
       read.trackTerms(savepoints);
     }
     read.startRound();
   }
 
-  private byte @Nullable [] signCursor(PageSource source, PageRead.Result page) {
+  private byte @Nullable [] signCursor(
+      RequestContext context, PageSource source, PageRead.Result page) {
     if (page.cursor() == null) {
       return null;
     }
@@ -393,14 +421,14 @@ public final class QueryService {
     if (page.savepoints() != null) {
       GroupSavepointsCodec.encode(page.savepoints(), payload);
     }
-    return tokens.sign(getScope(source), payload);
+    return context.getCursorTokens().sign(getScope(context, source), payload);
   }
 
-  private byte[] getScope(PageSource source) {
+  private byte[] getScope(RequestContext context, PageSource source) {
     var scope = new ByteWriter(128);
     PageSourceCodec.encode(source, scope);
-    if (siteClient.snapshot() != null) {
-      SnapshotIdCodec.encode(siteClient.snapshot().id(), scope);
+    if (context.getSnapshot() != null) {
+      SnapshotIdCodec.encode(context.getSnapshot().id(), scope);
     }
     return scope.toByteArray();
   }
@@ -409,7 +437,7 @@ public final class QueryService {
   public Map<String, Long> nameSites(List<Long> times) {
     if (!times.equals(namedTimes)) {
       namedTimes = times;
-      timesBySiteName = siteClient.nameOtherSites(times);
+      timesBySiteName = siteNamer.apply(times);
     }
     return timesBySiteName;
   }

@@ -11,6 +11,7 @@ import io.curie.protocol.HistoryPage;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Response;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The gateway side of a read of a record's history. */
-public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens tokens) {
+public record HistoryService(EpochService epochs) {
   static ReplicaRequest.HistoryScope createScope(Catalog.Table table, int partition) {
     return new ReplicaRequest.HistoryScope(
         table.maxHistoryDays(),
@@ -31,7 +32,13 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
         table.formerWrites().recreationMillis());
   }
 
-  public void readHistory(Catalog.Table table, ReadHistory request, Consumer<Response> callback) {
+  public void readHistory(
+      Catalog.Table table,
+      ReadHistory request,
+      RequestContext context,
+      Consumer<Response> callback) {
+    SiteClient siteClient = context.createCancellableClient();
+    Tokens tokens = context.getCursorTokens();
     ReplicaRequest.PartitionKey key = siteClient.getPartitionKey(request.table(), request.key());
     // A cursor holds what the token's limits have proved so far, so no other token may use it.
     var scope = new ByteWriter().writeString("history").writeBytes(key.key().toBytes());
@@ -61,7 +68,7 @@ public record HistoryService(SiteClient siteClient, EpochService epochs, Tokens 
             : VersionVector.EMPTY;
     Map<String, Long> asOfMillis = siteClient.nameOtherSites(epochs.getAsOfMillis());
     Scatter.start(
-        siteClient.forClient(callback),
+        siteClient,
         key.partition(),
         ReplicaReply.History.class,
         new ReplicaRequest.ReadHistoryRows(

@@ -17,6 +17,7 @@ import io.curie.protocol.RevertPage;
 import io.curie.protocol.RevertResult;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.LeaderWrite;
@@ -67,22 +68,21 @@ public final class JobRevert {
   private byte @Nullable [] newestVersion;
 
   public JobRevert(
-      SiteClient siteClient,
       CatalogCache catalogs,
-      Tokens tokens,
       Catalog.Table table,
       RevertJob request,
+      RequestContext context,
       Consumer<Response> callback) {
     // Only its own history entries show that a job is already reverted.
     if (table.historyDays() == 0) {
       throw table.createHistoryError();
     }
-    this.siteClient = siteClient.forClient(callback);
-    this.tokens = tokens;
+    siteClient = context.createCancellableClient();
+    tokens = context.getCursorTokens();
     this.request = request;
     reservation = siteClient.replies().createReservation();
     this.callback = reservation.releaseBefore(callback);
-    guard = new WriteGuard(catalogs, table, callback);
+    guard = new WriteGuard(catalogs, table, context);
     planningDeadlineNanos = siteClient.getDeadlineNanos(PLANNING_TIME);
     cursorScope =
         new ByteWriter()

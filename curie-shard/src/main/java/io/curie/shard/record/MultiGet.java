@@ -12,6 +12,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.RecordStamp;
 import io.curie.shard.rpc.ReplicaReply;
@@ -74,11 +75,11 @@ public final class MultiGet {
   private VersionVector knownVersion = VersionVector.EMPTY;
 
   public MultiGet(
-      SiteClient siteClient,
       EpochService epochs,
       Request.MultiGet request,
+      RequestContext context,
       Consumer<Response> callback) {
-    this.siteClient = siteClient.forClient(callback);
+    siteClient = context.createCancellableClient();
     this.epochs = epochs;
     this.request = request;
     reservation = siteClient.replies().createBoundedReservation();

@@ -45,7 +45,7 @@ record PreviewService(SiteClient siteClient, WriteCommandFactory commandFactory)
     Reservation reservation = siteClient.replies().createBoundedReservation();
     Consumer<Response> onResponse = reservation.releaseBefore(callback);
     Scatter.start(
-        siteClient.forClient(callback),
+        siteClient,
         rows.size() == 1 ? null : reservation,
         RecordExecutor.getPartitions(rows.stream().map(PreviewedRow::key).toList()),
         ReplicaReply.Previews.class,

@@ -6,6 +6,7 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.Restriction;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -14,8 +15,8 @@ import io.curie.protocol.Response.Failure;
 import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
-import io.curie.shard.rpc.ClientCallback;
-import io.curie.shard.rpc.ClientRequest;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.rpc.Scatter;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,18 +30,17 @@ final class WriteGuard {
   private static final long CONFIRMED = Long.MAX_VALUE;
 
   private final CatalogCache catalogs;
-  private final Consumer<?> callback;
+  private final RequestContext context;
   private Catalog.Table table;
   private long catalogEpoch;
 
   /** The copy with which the token was last found valid. */
   private Catalog checkedCatalog;
 
-  /** The request's token is checked again if {@code callback} is a {@link ClientCallback}. */
-  WriteGuard(CatalogCache catalogs, Catalog.Table table, Consumer<?> callback) {
+  WriteGuard(CatalogCache catalogs, Catalog.Table table, RequestContext context) {
     this.catalogs = catalogs;
     this.table = table;
-    this.callback = callback;
+    this.context = context;
     checkedCatalog = catalogs.get();
     // The gateway reads the current epoch before it authorizes a change of the definitions.
     catalogEpoch =
@@ -53,18 +53,19 @@ final class WriteGuard {
 
   /** Returns {@code mutation} with its token's restriction and its table's history, if any. */
   Mutation restrictMutation(Mutation mutation) {
-    return restrictMutation(mutation, ClientCallback.getRestriction(callback));
+    return restrictMutation(mutation, context.getRestriction());
   }
 
   /** Applies only those groups of a user that permit {@code operation}. */
   Mutation restrictMutation(Mutation mutation, Request.RecordWrite operation) {
     return restrictMutation(
-        mutation, AccessPolicy.selectMembers(ClientCallback.getRestriction(callback), operation));
+        mutation, AccessPolicy.selectMembers(context.getRestriction(), operation));
   }
 
   private Mutation restrictMutation(Mutation mutation, Restriction restriction) {
-    if (callback instanceof ClientRequest origin && origin.refusal() != null) {
-      return new Mutation.Refuse(origin.refusal());
+    CurieException refusal = context.getRefusal();
+    if (refusal != null) {
+      return new Mutation.Refuse(refusal);
     }
     if (mutation instanceof Mutation.Refuse) {
       return mutation;
@@ -74,7 +75,7 @@ final class WriteGuard {
     if (mutation instanceof Mutation.Erase) {
       return restricted;
     }
-    Author author = ClientCallback.getAuthor(callback);
+    Author author = context.getAuthor();
     if (table.historyDays() > 0) {
       return new Mutation.Recorded(author, table.historyDays(), restricted);
     }
@@ -84,7 +85,7 @@ final class WriteGuard {
 
   /** Keeps a restricted token from the outcomes of other callers' keys, and them from its own. */
   WriteId restrictId(WriteId id) {
-    Restriction restriction = ClientCallback.getRestriction(callback);
+    Restriction restriction = context.getRestriction();
     if (!id.isNamed() || restriction.isEmpty()) {
       return id;
     }
@@ -129,8 +130,8 @@ final class WriteGuard {
         isFresh -> {
           if (!isFresh) {
             onFailure.accept(Scatter.createNoQuorumFailure(Partitioner.SYSTEM_PARTITION));
-          } else if (ClientCallback.hasInvalidToken(callback)) {
-            onFailure.accept(ClientCallback.TOKEN_INVALIDATED);
+          } else if (context.hasInvalidToken()) {
+            onFailure.accept(Caller.TOKEN_INVALIDATED);
           } else {
             checkedCatalog = catalogs.get();
             onSuccess.run();

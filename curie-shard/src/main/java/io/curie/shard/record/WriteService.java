@@ -12,13 +12,16 @@ import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Worker;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.gateway.LocalCaller;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.overload.RequestSize;
-import io.curie.shard.rpc.ClientCallback;
+import io.curie.shard.replica.Tokens;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
 import java.util.HashMap;
@@ -29,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns write requests into commands and sends them to their partitions' leaders. */
 public final class WriteService {
@@ -45,10 +49,12 @@ public final class WriteService {
     }
   }
 
+  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
   private static final WriteId NO_ID = new WriteId(new WriteId.Group(0, 0, 0), 0, 0);
 
   private final SiteClient siteClient;
   private final CatalogCache catalogs;
+  private final Tokens tokens;
   private final Worker worker;
   private final WriteCommandFactory commandFactory;
   private final UUID keySource;
@@ -58,7 +64,9 @@ public final class WriteService {
       SiteClient siteClient,
       SiteDirectory directory,
       CatalogCache catalogs,
-      ContextAuthenticator contextAuthenticator) {
+      ContextAuthenticator contextAuthenticator,
+      Tokens tokens) {
+    this.tokens = tokens;
     this.catalogs = catalogs;
     this.siteClient = siteClient;
     worker = siteClient.environment().worker();
@@ -71,40 +79,50 @@ public final class WriteService {
       Catalog.Table table,
       Request.RecordWrite request,
       RequestSize size,
+      RequestContext context,
       Consumer<? super Response.WriteResult> callback) {
     writeOperation(
-        new WriteGuard(catalogs, table, callback),
+        new WriteGuard(catalogs, table, context),
         request,
         size,
         assignWriteIds(request, 1),
         callback);
   }
 
-  /** Writes {@code request} under {@code id} instead of an idempotency key of its own. */
-  public void write(
-      Catalog.Table table,
+  /**
+   * Writes a record of the system table for the node itself.
+   *
+   * @param id unless null, replaces an idempotency key of {@code request}
+   */
+  public void writeCatalogRecord(
       Request.RecordWrite request,
-      WriteId id,
+      @Nullable WriteId id,
       Consumer<? super Response.WriteResult> callback) {
+    long startNanos = siteClient.environment().clock().getMonotonicNanos();
+    var context = new RequestContext(LocalCaller.NODE, request, startNanos, siteClient, tokens);
     writeOperation(
-        new WriteGuard(catalogs, table, callback),
+        new WriteGuard(catalogs, SYSTEM_TABLE, context),
         request,
         RequestSize.of(request),
-        (_, _) -> id,
+        id == null ? assignWriteIds(request, 1) : (_, _) -> id,
         callback);
   }
 
   public void writeBulk(
-      Catalog.Table table, Request.Bulk bulk, RequestSize bulkSize, Consumer<Response> callback) {
+      Catalog.Table table,
+      Request.Bulk bulk,
+      RequestSize bulkSize,
+      RequestContext context,
+      Consumer<Response> callback) {
     if (bulk.isAtomic() && !bulk.operations().isEmpty()) {
-      writeAtomically(table, bulk, callback);
+      writeAtomically(table, bulk, context, callback);
       return;
     }
     Supplier<WriteIds> ids =
         bulk.idempotencyKey() instanceof IdempotencyKey.Named named
             ? Suppliers.memoize(() -> assignBulkIds(named, bulk))
             : Suppliers.ofInstance(assignWriteIds(bulk, bulk.operations().size()));
-    var guard = new WriteGuard(catalogs, table, callback);
+    var guard = new WriteGuard(catalogs, table, context);
     BulkWrite.OperationWriter writer =
         (index, size, onLag, onResult) -> {
           Request.RecordWrite operation = bulk.operations().get(index);
@@ -128,8 +146,8 @@ public final class WriteService {
   }
 
   private void writeAtomically(
-      Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
-    var guard = new WriteGuard(catalogs, table, callback);
+      Catalog.Table table, Request.Bulk bulk, RequestContext context, Consumer<Response> callback) {
+    var guard = new WriteGuard(catalogs, table, context);
     WriteId batchId =
         guard.restrictId(
             assignWriteIds(bulk, 1)
@@ -146,9 +164,11 @@ public final class WriteService {
 
   /** Evaluates {@code request} with the commands that its writes would have. */
   public void previewImports(
-      Catalog.Table table, Request.PreviewImports request, Consumer<Response> callback) {
-    new PreviewService(
-            siteClient.withRestriction(ClientCallback.getRestriction(callback)), commandFactory)
+      Catalog.Table table,
+      Request.PreviewImports request,
+      RequestContext context,
+      Consumer<Response> callback) {
+    new PreviewService(context.createCancellableClient(), commandFactory)
         .previewImports(table, request, callback);
   }
 

@@ -1,8 +1,8 @@
 package io.curie.shard.replica;
 
 import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
 import io.curie.crdt.Projection;
-import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
@@ -38,47 +38,36 @@ public final class ChangeExecutor {
 
   private final ReadBatcher readBatcher;
   private final RecordStore records;
-  private final RecordRenderer renderer;
+
   private final ReplyLimits limits;
   private final Environment environment;
 
   public ChangeExecutor(
-      ReadBatcher readBatcher,
-      RecordStore records,
-      RecordRenderer renderer,
-      ReplyLimits limits,
-      Environment environment) {
+      ReadBatcher readBatcher, RecordStore records, ReplyLimits limits, Environment environment) {
+
     this.readBatcher = readBatcher;
     this.records = records;
-    this.renderer = renderer;
+
     this.limits = limits;
     this.environment = environment;
   }
 
-  private ChangeExecutor(ChangeExecutor shared, RecordAccess access) {
-    readBatcher = shared.readBatcher;
-    records = shared.records;
-    limits = shared.limits;
-    environment = shared.environment;
-    renderer = shared.renderer.withAccess(access);
-  }
-
-  /** Returns the executor of one request of a restricted token. */
-  public ChangeExecutor withAccess(RecordAccess access) {
-    return new ChangeExecutor(this, access);
-  }
-
-  public void readChanges(ReadChanges request, ReplicaCall call) {
-    VersionVector sealedEpochs = getSealedEpochs();
+  public void readChanges(ReadChanges request, RecordRenderer renderer, ReplicaCall call) {
+    VersionVector sealedEpochs = getSealedEpochs(renderer.epochs());
     readBatcher.await(
         request.partitions(),
         Partition.CURRENT_RECORDS,
         call,
-        replicas -> call.awaitMemory(() -> startSlice(request, replicas, sealedEpochs, call)));
+        replicas ->
+            call.awaitMemory(() -> startSlice(request, renderer, replicas, sealedEpochs, call)));
   }
 
   private void startSlice(
-      ReadChanges request, Replicas replicas, VersionVector sealedEpochs, ReplicaCall call) {
+      ReadChanges request,
+      RecordRenderer renderer,
+      Replicas replicas,
+      VersionVector sealedEpochs,
+      ReplicaCall call) {
     BitSet unreadable = replicas.findUnreadable(request.partitions());
     if (!unreadable.isEmpty()) {
       call.accept(new ReplicaReply.Unreadable(unreadable));
@@ -88,7 +77,7 @@ public final class ChangeExecutor {
     if (positions == null) {
       call.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
     } else {
-      new Slice(request, replicas, positions, sealedEpochs, call).readSteps();
+      new Slice(request, renderer, replicas, positions, sealedEpochs, call).readSteps();
     }
   }
 
@@ -96,8 +85,8 @@ public final class ChangeExecutor {
    * Returns epochs whose changes all precede a later barrier. An epoch starts once every partition
    * has released the previous one, and has thus sealed those before that.
    */
-  private VersionVector getSealedEpochs() {
-    Epoch latest = renderer.epochs().getLatestEpoch();
+  private static VersionVector getSealedEpochs(EpochService epochs) {
+    Epoch latest = epochs.getLatestEpoch();
     return latest == null
         ? VersionVector.EMPTY
         : latest.vector().with(latest.actor(), Math.max(0, latest.number() - 2));
@@ -129,6 +118,7 @@ public final class ChangeExecutor {
   /** Takes turns among the partitions from a random one, so that none expires for lack of turns. */
   private final class Slice {
     final ReadChanges request;
+    final RecordRenderer renderer;
     final @Nullable Projection projection;
     final Replicas readable;
     final ReplicaCall call;
@@ -150,12 +140,14 @@ public final class ChangeExecutor {
 
     Slice(
         ReadChanges request,
+        RecordRenderer renderer,
         Replicas readable,
         List<Long> startPositions,
         VersionVector sealedEpochs,
         ReplicaCall call) {
       this.sealedEpochs = sealedEpochs;
       this.request = request;
+      this.renderer = renderer;
       this.readable = readable;
       this.call = call;
       projection = request.options() == null ? null : Projection.of(request.options().fields());

@@ -49,7 +49,7 @@ public final class QueryExecutor {
   private static final int MAX_VERIFIED_HIT_COUNT = 16;
 
   private final ReadBatcher readBatcher;
-  private final RecordRenderer renderer;
+
   private final ReplyLimits limits;
   private final IndexTaskRunner indexTasks;
   private final RecordStore records;
@@ -59,12 +59,11 @@ public final class QueryExecutor {
       Environment environment,
       WorkScheduler work,
       ReadBatcher readBatcher,
-      RecordRenderer renderer,
       RecordStore records,
       CatalogCache catalogs,
       ReplyLimits limits) {
     this.readBatcher = readBatcher;
-    this.renderer = renderer;
+
     this.limits = limits;
     indexTasks =
         new IndexTaskRunner(environment.scheduler(), work, readBatcher, records, catalogs, limits);
@@ -72,45 +71,33 @@ public final class QueryExecutor {
     random = environment.random();
   }
 
-  private QueryExecutor(QueryExecutor shared, RecordAccess access) {
-    readBatcher = shared.readBatcher;
-    limits = shared.limits;
-    indexTasks = shared.indexTasks;
-    records = shared.records;
-    random = shared.random;
-    renderer = shared.renderer.withAccess(access);
-  }
-
-  /** Returns the executor of one request of a restricted token. */
-  public QueryExecutor withAccess(RecordAccess access) {
-    return new QueryExecutor(this, access);
-  }
-
   /** Returns the executor of reads on {@code snapshots}, which shares this one's memory. */
   public SnapshotExecutor createSnapshotExecutor(
       ShardSnapshots snapshots, Scheduler scheduler, RecordExecutor recordExecutor) {
     return new SnapshotExecutor(
-        snapshots, scheduler, readBatcher, indexTasks, recordExecutor, renderer, limits, random);
+        snapshots, scheduler, readBatcher, indexTasks, recordExecutor, limits, random);
   }
 
-  public void readPage(ReadPage request, ReplicaCall call) {
+  public void readPage(ReadPage request, RecordRenderer renderer, ReplicaCall call) {
     BitSet partitions = request.partitions();
     switch (request.source()) {
       case PageSource.Matches source ->
-          new MatchSlice(request, source, call).start(request.minEpoch());
+          new MatchSlice(request, renderer, source, call).start(request.minEpoch());
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
               partitions,
               Partition.CURRENT_RECORDS,
               call,
-              replicas -> readAllRecords(request, table, replicas, call));
+              replicas -> readAllRecords(request, renderer, table, replicas, call));
       case PageSource.Conflicts source ->
           readBatcher.await(
-              partitions, call, replicas -> readConflicts(request, source, replicas, call));
+              partitions,
+              call,
+              replicas -> readConflicts(request, renderer, source, replicas, call));
     }
   }
 
-  public void countMatches(CountMatches request, ReplicaCall call) {
+  public void countMatches(CountMatches request, RecordRenderer renderer, ReplicaCall call) {
     CountQuery query = request.query();
     RecordAccess access = renderer.findRecordLimit();
     indexTasks.runTask(
@@ -136,7 +123,12 @@ public final class QueryExecutor {
             call.awaitMemory(new EmptinessSlice(request, replicas, records, call)::readStep));
   }
 
-  private void readAllRecords(ReadPage request, String table, Replicas replicas, ReplicaCall call) {
+  private void readAllRecords(
+      ReadPage request,
+      RecordRenderer renderer,
+      String table,
+      Replicas replicas,
+      ReplicaCall call) {
     KeyLister lister =
         new KeyLister() {
           // Once a partition has fit in one batch, a hand-off would cost more than the next.
@@ -151,11 +143,15 @@ public final class QueryExecutor {
             return batch;
           }
         };
-    startScan(request, replicas, lister, CrdtRecord::isPresent, call);
+    startScan(request, renderer, replicas, lister, CrdtRecord::isPresent, call);
   }
 
   private void readConflicts(
-      ReadPage request, PageSource.Conflicts source, Replicas replicas, ReplicaCall call) {
+      ReadPage request,
+      RecordRenderer renderer,
+      PageSource.Conflicts source,
+      Replicas replicas,
+      ReplicaCall call) {
     KeyLister lister =
         (reader, id, after, limit) -> {
           List<RecordKey> keys = records.listConflictKeys(reader, id, source.table(), after, limit);
@@ -167,11 +163,12 @@ public final class QueryExecutor {
         access == null ? CrdtRecord::hasConflicts : access::hasVisibleConflicts;
     Predicate<CrdtRecord> filter =
         source.field() == null ? hasConflicts : new ConflictFilter(source.field());
-    startScan(request, replicas, lister, filter, call);
+    startScan(request, renderer, replicas, lister, filter, call);
   }
 
   private void startScan(
       ReadPage request,
+      RecordRenderer renderer,
       Replicas replicas,
       KeyLister lister,
       Predicate<CrdtRecord> filter,
@@ -203,14 +200,17 @@ public final class QueryExecutor {
   /** The rows of an index page. */
   private final class MatchSlice extends PageSlice {
     final PageSource.Matches source;
+    final boolean limitsRecords;
     final boolean hasFilter;
     final boolean readsRecords;
     final ReplicaCall call;
 
-    MatchSlice(ReadPage request, PageSource.Matches source, ReplicaCall call) {
+    MatchSlice(
+        ReadPage request, RecordRenderer renderer, PageSource.Matches source, ReplicaCall call) {
       super(request, renderer, limits);
       this.source = source;
-      hasFilter = source.hasFilter() || renderer.findRecordLimit() != null;
+      limitsRecords = renderer.findRecordLimit() != null;
+      hasFilter = source.hasFilter() || limitsRecords;
       readsRecords = request.includesRecords() || hasFilter;
       this.call = call;
     }
@@ -245,8 +245,7 @@ public final class QueryExecutor {
 
     /** A filter on indexed fields already applies to the postings. */
     private boolean mayRejectHits(IndexQuery query) {
-      return hasFilter
-          && (renderer.findRecordLimit() != null || !query.getTermQuery().isFilterIndexed());
+      return hasFilter && (limitsRecords || !query.getTermQuery().isFilterIndexed());
     }
 
     private void setSavepoints(List<TermSavepoint> pageSavepoints, Replicas replicas) {

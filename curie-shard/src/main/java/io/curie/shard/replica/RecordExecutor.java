@@ -5,7 +5,6 @@ import com.google.common.collect.Multiset;
 import io.curie.crdt.ChangeCost;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
-import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
@@ -58,7 +57,7 @@ public final class RecordExecutor {
   private final Partitions partitions;
   private final ReplicaMonitor monitor;
   private final ReadBatcher readBatcher;
-  private final RecordRenderer renderer;
+  private final RecordRenderer versionSigner;
   private final ReplyLimits limits;
   private final RenderQueue renderQueue;
   private final Multiset<ReplicaRequest.GetRecord> largeGets;
@@ -69,7 +68,7 @@ public final class RecordExecutor {
       Partitions partitions,
       ReplicaMonitor monitor,
       ReadBatcher readBatcher,
-      RecordRenderer renderer,
+      RecordRenderer versionSigner,
       ReplyLimits limits) {
     clock = environment.clock();
     worker = environment.worker();
@@ -79,26 +78,8 @@ public final class RecordExecutor {
     this.monitor = monitor;
     this.partitions = partitions;
     this.readBatcher = readBatcher;
-    this.renderer = renderer;
+    this.versionSigner = versionSigner;
     this.limits = limits;
-  }
-
-  private RecordExecutor(RecordExecutor shared, RecordAccess access) {
-    clock = shared.clock;
-    worker = shared.worker;
-    partitions = shared.partitions;
-    monitor = shared.monitor;
-    readBatcher = shared.readBatcher;
-    limits = shared.limits;
-    renderQueue = shared.renderQueue;
-    largeGets = shared.largeGets;
-    random = shared.random;
-    renderer = shared.renderer.withAccess(access);
-  }
-
-  /** Returns the executor of one request of a restricted token. */
-  public RecordExecutor withAccess(RecordAccess access) {
-    return new RecordExecutor(this, access);
   }
 
   public void writeRecord(ReplicaRequest.WriteRecord request, Consumer<ReplicaReply> callback) {
@@ -155,7 +136,7 @@ public final class RecordExecutor {
     return switch (result) {
       case ApplyResult.Applied applied ->
           new ReplicaReply.Written(
-              renderer.signVersion(replica, applied.version()),
+              versionSigner.signVersion(replica, applied.version()),
               replica.isAbsorbingBurst(),
               replica.getFollowerLagPercent());
       case ApplyResult.Acknowledged _ -> new ReplicaReply.Written(NO_VERSION);
@@ -168,7 +149,8 @@ public final class RecordExecutor {
     };
   }
 
-  public void getRecord(ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
+  public void getRecord(
+      ReplicaRequest.GetRecord request, RecordRenderer renderer, Consumer<ReplicaReply> callback) {
     RecordKey key = request.key().key();
     monitor.awaitReplica(
         request.key().partition(),
@@ -182,15 +164,18 @@ public final class RecordExecutor {
           boolean isKnownLarge = !largeGets.isEmpty() && largeGets.contains(request);
           CrdtRecord record = isKnownLarge ? null : replica.borrowRecord(key);
           if (record == null || isLargeRead(record, request)) {
-            submitLargeGet(replica, request, callback);
+            submitLargeGet(replica, request, renderer, callback);
           } else {
-            callback.accept(renderReply(replica, record, request));
+            callback.accept(renderReply(replica, record, request, renderer));
           }
         });
   }
 
   private void submitLargeGet(
-      Partition replica, ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
+      Partition replica,
+      ReplicaRequest.GetRecord request,
+      RecordRenderer renderer,
+      Consumer<ReplicaReply> callback) {
     largeGets.add(request);
     renderQueue.submitRead(
         new RenderQueue.Read(
@@ -206,11 +191,15 @@ public final class RecordExecutor {
             renderReply(
                 replica,
                 renderQueue.chargeRecord(replica.getRecord(request.key().key())),
-                request));
+                request,
+                renderer));
   }
 
-  private ReplicaReply renderReply(
-      Partition replica, CrdtRecord record, ReplicaRequest.GetRecord request) {
+  private static ReplicaReply renderReply(
+      Partition replica,
+      CrdtRecord record,
+      ReplicaRequest.GetRecord request,
+      RecordRenderer renderer) {
     return ReplicaCall.catchFailure(
         () -> {
           RecordData data =
@@ -283,7 +272,8 @@ public final class RecordExecutor {
         });
   }
 
-  public void readRecords(ReplicaRequest.ReadRecords request, ReplicaCall call) {
+  public void readRecords(
+      ReplicaRequest.ReadRecords request, RecordRenderer renderer, ReplicaCall call) {
     Class<?> kind =
         request.holdId() == ReplicaRequest.ReadRecords.NO_HOLD
             ? ReplicaRequest.ReadRecords.class
@@ -297,7 +287,7 @@ public final class RecordExecutor {
         replicas ->
             hasLostHold(request)
                 ? createNotLeader(request.keys().getFirst().partition())
-                : render(request, replicas::get));
+                : render(request, renderer, replicas::get));
   }
 
   /** The result of such a request would be discarded, so it is not rendered. */
@@ -331,11 +321,14 @@ public final class RecordExecutor {
     return new ReplicaReply.NotLeader(replica == null ? -1 : replica.getLeaderNode());
   }
 
-  private ReplicaReply render(ReplicaRequest.ReadRecords request, IntFunction<Partition> replicas) {
+  private ReplicaReply render(
+      ReplicaRequest.ReadRecords request,
+      RecordRenderer renderer,
+      IntFunction<Partition> replicas) {
     List<StampedRecord> records = new ArrayList<>(request.keys().size());
     Projection projection = Projection.of(request.fields());
     long storedBytes = 0;
-    long maxStoredBytes = drawStoredLimit(Limits.MAX_MULTI_GET_STORED_BYTES);
+    long maxStoredBytes = drawStoredLimit(renderer, Limits.MAX_MULTI_GET_STORED_BYTES);
     VersionVector version = VersionVector.EMPTY;
     long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
@@ -361,13 +354,17 @@ public final class RecordExecutor {
    * Returns a limit on whole records. It is random for a restricted token, which could otherwise
    * bisect it, and so measure hidden fields and other records.
    */
-  long drawStoredLimit(long minBytes) {
+  long drawStoredLimit(RecordRenderer renderer, long minBytes) {
     return renderer.access() == null ? minBytes : minBytes + random.nextLong(minBytes / 2);
   }
 
-  public void previewImports(ReplicaRequest.PreviewImports request, ReplicaCall call) {
+  public void previewImports(
+      ReplicaRequest.PreviewImports request, RecordRenderer renderer, ReplicaCall call) {
     new PreviewExecutor(
-            readBatcher, limits, drawStoredLimit(limits.maxResponseBytes()), renderer.access())
+            readBatcher,
+            limits,
+            drawStoredLimit(renderer, limits.maxResponseBytes()),
+            renderer.access())
         .previewImports(request, call);
   }
 

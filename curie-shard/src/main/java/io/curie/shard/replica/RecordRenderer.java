@@ -8,6 +8,7 @@ import io.curie.crdt.ReadCache;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.Restriction;
 import io.curie.partition.state.RecordSource;
 import io.curie.partition.state.WriteVersion;
 import io.curie.partition.stream.BranchTip;
@@ -28,8 +29,12 @@ public record RecordRenderer(
     @Nullable RecordAccess access) {
   private static final byte[] NO_CONTEXT = {};
 
-  RecordRenderer withAccess(RecordAccess newAccess) {
-    return new RecordRenderer(readCache, contextAuthenticator, tokens, epochs, newAccess);
+  /** Returns the renderer that applies {@code restriction}, or this one if that is empty. */
+  public RecordRenderer withRestriction(Restriction restriction) {
+    return restriction.isEmpty()
+        ? this
+        : new RecordRenderer(
+            readCache, contextAuthenticator, tokens, epochs, new RecordAccess(restriction));
   }
 
   /** Returns null if the request may read all records. */

@@ -1,6 +1,5 @@
 package io.curie.shard.replica;
 
-import io.curie.crdt.RecordAccess;
 import io.curie.partition.Partition;
 import io.curie.partition.snapshot.ShardSnapshots;
 import io.curie.partition.snapshot.SnapshotReplica;
@@ -31,25 +30,18 @@ public record SnapshotExecutor(
     ReadBatcher readBatcher,
     IndexTaskRunner indexTasks,
     RecordExecutor records,
-    RecordRenderer renderer,
     ReplyLimits limits,
     RandomGenerator random) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_POLL_COUNT = 200;
 
-  public void execute(ReplicaRequest.AtSnapshot request, ReplicaCall call) {
+  public void execute(
+      ReplicaRequest.AtSnapshot request, RecordRenderer renderer, ReplicaCall call) {
     if (request.request() instanceof ReplicaRequest.Restricted(var restriction, var inner)) {
-      var access = new RecordAccess(restriction);
-      new SnapshotExecutor(
-              snapshots,
-              scheduler,
-              readBatcher,
-              indexTasks,
-              records.withAccess(access),
-              renderer.withAccess(access),
-              limits,
-              random)
-          .execute(new ReplicaRequest.AtSnapshot(request.id(), inner), call);
+      execute(
+          new ReplicaRequest.AtSnapshot(request.id(), inner),
+          renderer.withRestriction(restriction),
+          call);
       return;
     }
     BitSet partitions = getPartitions(request.request());
@@ -58,11 +50,12 @@ public record SnapshotExecutor(
         // An index read asks whether any record is erased, so all admissions must be merged.
         findIndex(request.request()) == null ? Partition.CURRENT_RECORDS : Partition.CURRENT_EPOCH,
         call,
-        _ -> awaitFrames(request, partitions, MAX_POLL_COUNT, call));
+        _ -> awaitFrames(request, renderer, partitions, MAX_POLL_COUNT, call));
   }
 
   private void awaitFrames(
       ReplicaRequest.AtSnapshot request,
+      RecordRenderer renderer,
       BitSet partitions,
       int remainingPollCount,
       ReplicaCall call) {
@@ -88,17 +81,21 @@ public record SnapshotExecutor(
     } else if (!missing.isEmpty()) {
       call.accept(new ReplicaReply.SnapshotMissing(missing));
     } else if (pending.isEmpty()) {
-      startRead(request.request(), replicas, call);
+      startRead(request.request(), renderer, replicas, call);
     } else if (remainingPollCount == 0 || call.isCancelled()) {
       call.accept(new ReplicaReply.Unreadable(pending));
     } else {
       scheduler.schedule(
-          POLL_INTERVAL, () -> awaitFrames(request, partitions, remainingPollCount - 1, call));
+          POLL_INTERVAL,
+          () -> awaitFrames(request, renderer, partitions, remainingPollCount - 1, call));
     }
   }
 
   private void startRead(
-      ReplicaRequest request, Map<Integer, SnapshotReplica> replicas, ReplicaCall call) {
+      ReplicaRequest request,
+      RecordRenderer renderer,
+      Map<Integer, SnapshotReplica> replicas,
+      ReplicaCall call) {
     if (request instanceof ReplicaRequest.CheckSnapshot) {
       call.accept(new ReplicaReply.Confirmed());
       return;
@@ -108,7 +105,7 @@ public record SnapshotExecutor(
     replicas.forEach(
         (partition, replica) -> inOtherFrames.set(partition, !frame.equals(replica.findFrame())));
     if (inOtherFrames.isEmpty()) {
-      new SnapshotRead(this, frame, replicas, call).start(request);
+      new SnapshotRead(this, renderer, frame, replicas, call).start(request);
     } else {
       // The gateway asks other replicas about these, or this shard in a call of their own.
       call.accept(new ReplicaReply.Unreadable(inOtherFrames));

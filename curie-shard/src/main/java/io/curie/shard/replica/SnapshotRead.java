@@ -67,6 +67,7 @@ final class SnapshotRead {
 
   SnapshotRead(
       SnapshotExecutor executor,
+      RecordRenderer renderer,
       FrozenRecords frame,
       Map<Integer, SnapshotReplica> replicas,
       ReplicaCall call) {
@@ -74,7 +75,7 @@ final class SnapshotRead {
     this.frame = frame;
     this.replicas = replicas;
     this.call = call;
-    renderer = executor.renderer();
+    this.renderer = renderer;
     reader = frame.openReader();
     call.addCleanup(reader::close);
   }
@@ -325,7 +326,7 @@ final class SnapshotRead {
     final ReplicaRequest.ReadRecords request;
     final List<ReplicaReply.StampedRecord> results = new ArrayList<>();
     long remainingStoredBytes =
-        executor.records().drawStoredLimit(Limits.MAX_MULTI_GET_STORED_BYTES);
+        executor.records().drawStoredLimit(renderer, Limits.MAX_MULTI_GET_STORED_BYTES);
     long remainingBytes = executor.limits().maxResponseBytes();
 
     KeyRead(ReplicaRequest.ReadRecords request) {

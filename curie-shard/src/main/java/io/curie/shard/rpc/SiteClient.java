@@ -3,7 +3,6 @@ package io.curie.shard.rpc;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.Partitioner;
-import io.curie.protocol.Response;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
@@ -25,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The means of calling the shards of the local site, which the operations of a gateway share.
  *
- * @param isCancelled cancels the calls of each {@link Scatter} and broadcast; see {@link
- *     #forClient}
+ * @param isCancelled cancels the calls of each {@link Scatter} and broadcast
  * @param restriction what the replicas apply to each {@link #call}
  * @param snapshot unless null, what each {@link #call} reads
  */
@@ -49,9 +47,6 @@ public record SiteClient(
   /** The age of a route or a shared count. A query may miss the changes of the last second. */
   public static final Duration MAX_STALENESS = Duration.ofMillis(900);
 
-  /** A client that has closed only its sending half still waits, but looks like one that left. */
-  private static final Duration MIN_CANCELLATION_AGE = Duration.ofSeconds(2);
-
   public SiteClient(
       Environment environment,
       CallClient calls,
@@ -67,13 +62,6 @@ public record SiteClient(
         CallClient.NEVER_CANCELLED,
         Restriction.NONE,
         /* snapshot= */ null);
-  }
-
-  /** Returns a copy for one read, which is cancelled if the client of {@code callback} closes. */
-  public SiteClient forClient(Consumer<Response> callback) {
-    long earliestNanos = getDeadlineNanos(MIN_CANCELLATION_AGE);
-    return withCancellation(
-        () -> hasPassed(earliestNanos) && ClientCallback.hasClientClosed(callback));
   }
 
   public SiteClient withCancellation(BooleanSupplier condition) {

@@ -1,14 +1,13 @@
-package io.curie.shard.rpc;
+package io.curie.shard;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.protocol.SnapshotRequest;
+import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.overload.RequestSize;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request at its gateway, from its arrival to its response. It is also the request's
@@ -16,41 +15,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param size that of the {@linkplain Request#unwrap unwrapped} request
  * @param responder frees what the request holds, and passes the response to {@code callback}
- * @param refusal if not null, the result of each write that no earlier attempt has applied
  */
-public record ClientRequest(
-    Request request,
+record ClientRequest(
+    RequestContext context,
     RequestSize size,
     long startNanos,
     Consumer<Response> callback,
-    BiConsumer<ClientRequest, Response> responder,
-    @Nullable CurieException refusal)
+    BiConsumer<ClientRequest, Response> responder)
     implements Consumer<Response> {
-  /** Returns the time after which the request must not start. */
-  public long getDeadlineNanos() {
-    return startNanos + CallServer.MAX_WRITE_AGE.toNanos();
+  Request request() {
+    return context.getRequest();
   }
 
-  /** Returns whether a query or count may miss the last second's changes. */
-  public boolean allowsStaleness() {
-    return !(request instanceof Request.After || request instanceof SnapshotRequest);
+  ClientRequest withContext(RequestContext newContext) {
+    return new ClientRequest(newContext, size, startNanos, callback, responder);
   }
 
-  public ClientRequest withResponder(BiConsumer<ClientRequest, Response> newResponder) {
-    return new ClientRequest(request, size, startNanos, callback, newResponder, refusal);
+  ClientRequest withResponder(BiConsumer<ClientRequest, Response> newResponder) {
+    return new ClientRequest(context, size, startNanos, callback, newResponder);
   }
 
   /** Returns this write as one that gets {@code error}, unless an earlier attempt has a result. */
-  public ClientRequest withRefusal(CurieException error) {
+  ClientRequest withRefusal(CurieException error) {
     // The partition does not record this code, so a later retry can still be applied.
     var unrecorded = new CurieException(ErrorCode.SITE_BEHIND, error.getMessage());
     return new ClientRequest(
-        request,
+        context.withRefusal(unrecorded),
         size,
         startNanos,
         callback,
-        (_, response) -> accept(isWhollyBehind(response) ? Response.Failure.of(error) : response),
-        unrecorded);
+        (_, response) -> accept(isWhollyBehind(response) ? Response.Failure.of(error) : response));
   }
 
   private static boolean isWhollyBehind(Response response) {
