@@ -8,6 +8,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | --- | --- | --- |
 | Overall | [site-as-actor](site-as-actor.md) | A site is one actor, and orders its history in epochs |
 | | [partition-structure](partition-structure.md) | The partition is split into packages by job |
+| | [rolling-upgrade](rolling-upgrade.md) | A site switches its format version as a whole, and the simulator checks at decoding |
 | Records | [dots-per-partition](dots-per-partition.md) | A dot counts one site's deltas in one partition, and carries no epoch |
 | | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included |
 | | [record-encoding](record-encoding.md) | A record is its encoded bytes |

@@ -139,7 +139,7 @@ final class CodecSource {
           "if (value instanceof %s variant) {\n  writer.writeByte(%s);\n  %s;\n} else "
               .formatted(variant, writtenTag, format.getWrite("variant")));
       for (Object tag : tags) {
-        reads.append("  case " + tag + " -> " + read + "\n");
+        reads.append("  case " + tag + " -> " + addVersionCheck(variant, tag, read) + "\n");
       }
     }
     writes.append(
@@ -148,6 +148,18 @@ final class CodecSource {
         "  default -> throw io.curie.protocol.MalformedDataException.unknownTag(\"%s\", tag);\n};"
             .formatted(type.getSimpleName()));
     return addMethods(type.asType(), List.of(), writes.toString(), reads.toString());
+  }
+
+  /**
+   * Returns the body {@code read} of a switch rule, after the check that {@code Since} asks for.
+   */
+  private static String addVersionCheck(TypeElement variant, Object tag, String read) {
+    List<Object> versions = listValues(variant, "Since", "value");
+    List<Object> newTags = listValues(variant, "Since", "tags");
+    return versions.isEmpty() || (!newTags.isEmpty() && !newTags.contains(tag))
+        ? read
+        : "{ io.curie.protocol.FormatVersion.checkDecodable(%s); %s }"
+            .formatted(versions.getFirst(), read.startsWith("{") ? read : "yield " + read);
   }
 
   private Format getVariantFormat(

@@ -22,6 +22,7 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
 import io.curie.control.coordinator.CoordinatorMessage.NodeProbe;
+import io.curie.control.coordinator.CoordinatorMessage.SiteVersion;
 import io.curie.control.coordinator.CoordinatorMessage.TermReply;
 import io.curie.control.coordinator.CoordinatorMessage.TermRequest;
 import io.curie.control.coordinator.GrantTimer;
@@ -45,6 +46,7 @@ import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.StateMachine;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
@@ -363,7 +365,9 @@ public final class ControlPlane implements EpochService {
     Coordinator coordinator = controlReplica == null ? null : controlReplica.getCoordinator();
     if (coordinator != null) {
       coordinator.receive(source, message);
-    } else if (message instanceof PeerUpdate && source.site() != environment.address().site()) {
+    } else if (source.site() != environment.address().site()
+        && (message instanceof PeerUpdate
+            || (message instanceof SiteVersion && environment.isSiteAtLeast(FormatVersion.V6)))) {
       coordinatorClient.send(message);
     }
   }

@@ -38,6 +38,18 @@ public @interface Encoded {
     int[] value();
   }
 
+  /**
+   * Names the {@link FormatVersion} that introduced a record's {@link Tag}. Its sender must first
+   * ask whether the receivers have that version; a simulated node without it fails to decode it.
+   */
+  @Target(ElementType.TYPE)
+  @interface Since {
+    int value();
+
+    /** The new tags of a record that also has earlier ones. */
+    int[] tags() default {};
+  }
+
   /** Encodes a {@code boolean} as the second of its record's two {@link Tag}s, in no byte. */
   @Target(ElementType.TYPE_USE)
   @interface InTag {}

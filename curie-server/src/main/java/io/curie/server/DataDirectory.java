@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.curie.protocol.FormatVersion;
 import io.curie.server.migration.Version1Directory;
 import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Credential;
@@ -43,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = FormatVersion.CURRENT;
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path root;

@@ -26,6 +26,26 @@ record IncarnationNetwork(Network transport, int site, IntSupplier actor) implem
     transport.setEndpoint(nodeSite, node, endpoint);
   }
 
+  @Override
+  public int getHandshakeVersion(Address destination) {
+    return transport.getHandshakeVersion(destination);
+  }
+
+  @Override
+  public void setSiteVersion(int versionSite, int version) {
+    transport.setSiteVersion(versionSite, version);
+  }
+
+  @Override
+  public int getSiteVersion(int versionSite) {
+    return transport.getSiteVersion(versionSite);
+  }
+
+  @Override
+  public int getRouteVersion(Address destination) {
+    return transport.getRouteVersion(destination);
+  }
+
   /** Returns the content of a received message, or null if the shard must ignore it. */
   @Nullable Message unwrapMessage(Address sender, Message message) {
     if (!(message instanceof LocalMessage(int senderActor, Message content))) {

@@ -26,7 +26,8 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
     }
     boolean isLocal = sender.site() == receiver.site();
     return switch (message) {
-      // Any node of the receiver's site may forward the first two.
+      // Any node of the receiver's site may forward the first three.
+      case CoordinatorMessage.SiteVersion version -> isOtherSite(Actor.getSite(version.actor()));
       case PeerUpdate update -> isOtherSite(Actor.getSite(update.actor()));
       case Status status ->
           isOwnPartition(status.partition())

@@ -1,6 +1,7 @@
 package io.curie.shard;
 
 import io.curie.partition.stream.StreamMessage;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Message;
@@ -8,6 +9,7 @@ import io.curie.runtime.Network;
 import io.curie.shard.RelayMessage.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +103,7 @@ final class RelayNetwork implements Network {
   private final Supplier<Map<Integer, Integer>> relaySites;
   private final BiConsumer<Address, Message> receiver;
   private final Map<Address, Peer> peers = new LinkedHashMap<>();
+  private final int[] siteVersions;
 
   /** The relay of the last route to a peer of this site that worked. */
   private @Nullable Address lastRelay;
@@ -120,6 +123,8 @@ final class RelayNetwork implements Network {
     this.receiver = receiver;
     address = host.address();
     processId = host.clock().getMonotonicNanos();
+    siteVersions = new int[host.cluster().sites().size()];
+    Arrays.fill(siteVersions, FormatVersion.OLDEST_PEER);
   }
 
   /** Starts the pings, and periodically passes {@link #listRelayedPeers} to {@code listener}. */
@@ -165,6 +170,39 @@ final class RelayNetwork implements Network {
   @Override
   public void setEndpoint(int site, int node, String endpoint) {
     host.network().setEndpoint(site, node, endpoint);
+  }
+
+  @Override
+  public int getHandshakeVersion(Address destination) {
+    return isRelayed(destination)
+        ? FormatVersion.OLDEST_PEER
+        : host.network().getHandshakeVersion(destination);
+  }
+
+  @Override
+  public void setSiteVersion(int site, int version) {
+    if (version > siteVersions[site]) {
+      siteVersions[site] = version;
+      host.network().setSiteVersion(site, version);
+    }
+  }
+
+  @Override
+  public int getSiteVersion(int site) {
+    return siteVersions[site];
+  }
+
+  /** A relay decodes what it forwards, so the version of a third site counts too. */
+  @Override
+  public int getRouteVersion(Address destination) {
+    int version = Math.min(siteVersions[address.site()], siteVersions[destination.site()]);
+    Peer peer = destination.site() == address.site() ? null : peers.get(destination);
+    if (peer != null && peer.route != null) {
+      for (Address relay : peer.route) {
+        version = Math.min(version, siteVersions[relay.site()]);
+      }
+    }
+    return version;
   }
 
   /** Handles a message from the authenticated shard {@code sender}. */

@@ -19,6 +19,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -163,7 +164,8 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             register.members(),
             placement,
             List.of(),
-            register);
+            register,
+            List.of(FormatVersion.CURRENT, FormatVersion.CURRENT));
     IntStream.range(0, nodeCount).forEach(this::startRouters);
     scheduler.repeat(Duration.ofMillis(20), this::endEpoch);
     execute(new Request.PutTable(TABLE, false), Response.Done.class);

@@ -1,6 +1,7 @@
 package io.curie.simulator;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Address;
@@ -119,6 +120,14 @@ final class SimulatedCluster {
   /** Returns the nodes of {@code site} that are not decommissioned. */
   List<SimulatedNode> getNodes(int site) {
     return sites.get(site).stream().filter(node -> !node.isDecommissioned()).toList();
+  }
+
+  /** Returns the format version of the machine of {@code address}, which may not exist yet. */
+  int getFormatVersion(Address address) {
+    List<SimulatedNode> nodes = sites.get(address.site());
+    return address.node() < nodes.size()
+        ? nodes.get(address.node()).getFormatVersion()
+        : FormatVersion.OLDEST_PEER;
   }
 
   /** Returns a machine with an unused id, which is neither running nor a member of its site. */

@@ -1,6 +1,7 @@
 package io.curie.simulator;
 
 import io.curie.multiraft.GroupMessage;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -50,6 +51,9 @@ final class Simulation {
       recordHistory = new RecordHistoryChecker(cluster, history);
       workload.enableHistory(recordHistory);
     }
+    if (seed % 4 == 2 || seed % 8 == 1 || Boolean.getBoolean("upgrade")) {
+      scheduleUpgrade(new RandomSource(seed + 1));
+    }
     if (Boolean.getBoolean("reverts")) {
       var _ = enableReverts();
     }
@@ -66,6 +70,21 @@ final class Simulation {
     cluster.getNetwork().addObserver(new TransitionDetector(cluster, this::disturbTransition));
     cluster.getNetwork().addObserver(new SealChecker(cluster));
     cluster.getNetwork().addObserver(this::observeRefill);
+  }
+
+  /** Starts all nodes with the previous format version, and upgrades them at random times. */
+  private void scheduleUpgrade(RandomSource upgradeRandom) {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      long endMillis = upgradeRandom.nextLogUniform(3000, 25_000);
+      for (SimulatedNode node : cluster.getNodes(site)) {
+        node.setFormatVersion(FormatVersion.OLDEST_PEER);
+        cluster
+            .getEvents()
+            .schedule(
+                Duration.ofMillis(upgradeRandom.nextLong(endMillis)),
+                () -> node.setFormatVersion(FormatVersion.CURRENT));
+      }
+    }
   }
 
   /** Adds a job and its reverts to the workload, which gives the seed another run. */

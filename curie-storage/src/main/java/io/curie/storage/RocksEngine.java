@@ -47,10 +47,10 @@ import org.rocksdb.WriteBatch;
  */
 final class RocksEngine implements Engine {
   /** Covers the layout of all keys and values that this package writes. */
-  private static final String FORMAT_VERSION = "5";
+  private static final String FORMAT_VERSION = "6";
 
   /** Opening such a store only raises its version; each row is converted by its own version. */
-  private static final Set<String> PREVIOUS_FORMAT_VERSIONS = Set.of("1", "2", "3", "4");
+  private static final Set<String> PREVIOUS_FORMAT_VERSIONS = Set.of("1", "2", "3", "4", "5");
 
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);

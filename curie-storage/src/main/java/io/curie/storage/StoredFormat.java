@@ -2,6 +2,7 @@ package io.curie.storage;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.MalformedDataException;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -72,6 +73,7 @@ public final class StoredFormat<T> {
   public T fromBytes(byte[] bytes) {
     var reader = new ByteReader(bytes);
     int storedVersion = reader.readByte();
+    FormatVersion.checkDecodable(Math.min(storedVersion, version));
     if (storedVersion != version) {
       reader = new ByteReader(convertLayout(storedVersion, reader));
     }

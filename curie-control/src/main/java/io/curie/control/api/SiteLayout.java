@@ -6,6 +6,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param controlMembers the node ids of the control group
  * @param replicas per partition, its node ids, with the preferred leader first
  * @param moves the groups whose Raft membership does not match this layout yet
+ * @param formatVersions per site index, the {@link FormatVersion} that all its nodes are known to
+ *     have, which never falls. It is empty while this site has version 5.
  */
 public record SiteLayout(
     int actor,
@@ -44,13 +47,15 @@ public record SiteLayout(
     List<Integer> controlMembers,
     List<List<Integer>> replicas,
     List<Move> moves,
-    RegisterConfig register) {
+    RegisterConfig register,
+    List<Integer> formatVersions) {
   private static final int OPEN_FLAG = 1;
   private static final int ROLLED_BACK_FLAG = 2;
   private static final int MAY_LACK_DELETES_FLAG = 4;
   private static final int UNSYNCED_FLAG = 8;
   private static final int DRAINED_FLAG = 16;
   private static final int CATCHING_UP_FLAG = 32;
+  private static final int FORMAT_VERSIONS_FLAG = 64;
 
   /**
    * The origin of a site's records. A first sync inherits its source's state, and catching up with
@@ -90,6 +95,10 @@ public record SiteLayout(
   /** Returns whether other sites may have pruned the tombstone of a record that this one holds. */
   public boolean mayLackDeletes() {
     return syncState == SyncState.RESTORED;
+  }
+
+  public int getFormatVersion(int site) {
+    return site < formatVersions.size() ? formatVersions.get(site) : FormatVersion.V5;
   }
 
   public boolean isRetired(int site) {
@@ -143,7 +152,8 @@ public record SiteLayout(
             | (syncState == SyncState.UNSYNCED ? UNSYNCED_FLAG : 0)
             | (isRolledBack ? ROLLED_BACK_FLAG : 0)
             | (isDrained ? DRAINED_FLAG : 0)
-            | (isCatchingUp ? CATCHING_UP_FLAG : 0));
+            | (isCatchingUp ? CATCHING_UP_FLAG : 0)
+            | (formatVersions.isEmpty() ? 0 : FORMAT_VERSIONS_FLAG));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     EndedActorsCodec.encode(endedActors, writer);
@@ -153,6 +163,17 @@ public record SiteLayout(
         .writeList(replicas, ControlCodecs::writeIds)
         .writeList(moves, SiteLayoutMoveCodec::encode);
     SiteLayoutRegisterConfigCodec.encode(register, writer);
+    if (!formatVersions.isEmpty()) {
+      ControlCodecs.writeIds(formatVersions, writer);
+    }
+  }
+
+  private static List<Integer> decodeFormatVersions(int flags, ByteReader reader) {
+    if ((flags & FORMAT_VERSIONS_FLAG) == 0) {
+      return List.of();
+    }
+    FormatVersion.checkDecodable(FormatVersion.V6);
+    return ControlCodecs.readIds(reader);
   }
 
   private static SyncState decodeSyncState(int flags) {
@@ -181,6 +202,7 @@ public record SiteLayout(
         ControlCodecs.readIds(reader),
         reader.readList(ControlCodecs::readIds),
         reader.readList(SiteLayoutMoveCodec::decode),
-        SiteLayoutRegisterConfigCodec.decode(reader));
+        SiteLayoutRegisterConfigCodec.decode(reader),
+        decodeFormatVersions(flags, reader));
   }
 }

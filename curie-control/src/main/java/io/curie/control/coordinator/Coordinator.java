@@ -67,6 +67,7 @@ public final class Coordinator {
   private final EpochPlanner planner;
   private final FirstSync firstSync = new FirstSync(links);
   private final LayoutManager layoutManager;
+  private final VersionNegotiator versions;
   private final Retirements retirements;
   private final AdminHandler adminHandler;
   private final PeerUpdateSender peerUpdateSender;
@@ -119,6 +120,7 @@ public final class Coordinator {
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
     layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
+    versions = new VersionNegotiator(environment, state, layoutManager, nodes, term, links);
     retirements =
         new Retirements(environment.cluster(), state, layoutManager, received, progress, links);
     asOfPlanner = new AsOfPlanner(environment, state, links);
@@ -203,6 +205,8 @@ public final class Coordinator {
       links.stream()
           .filter(link -> link.getSite() == update.getSite())
           .forEach(link -> receivePeerUpdate(link, update));
+    } else if (message instanceof CoordinatorMessage.SiteVersion version) {
+      versions.receive(version);
     } else if (message instanceof AdminRequest request) {
       adminHandler.receive(source, request);
       if (request.operation() == AdminOperation.SNAPSHOT_PIN) {
@@ -220,6 +224,7 @@ public final class Coordinator {
       return;
     }
     tickCount++;
+    versions.tick();
     outages.tick(state.getLayout());
     updateHealth();
     updateWeightsIfDue();

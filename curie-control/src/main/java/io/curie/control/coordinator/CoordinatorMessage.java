@@ -13,7 +13,9 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Since;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import java.util.List;
@@ -110,6 +112,15 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   /** Asks whether a node runs, or answers that. Shards send it while they have no coordinator. */
   @Tag(30)
   record NodeProbe(boolean isReply) implements CoordinatorMessage {}
+
+  /**
+   * Tells the coordinator of another site that all nodes of {@code actor} have the format {@code
+   * version}, and asks for the same unless {@code isReply}.
+   */
+  @Tag(60)
+  @Since(FormatVersion.V6)
+  record SiteVersion(@Fixed int actor, int version, boolean isReply)
+      implements CoordinatorMessage {}
 
   /** Asks a member of the control group about a mark that is older than the announced terms. */
   @Tag(20)

@@ -92,6 +92,7 @@ final class StatusReport {
     status.put("outage", view == null ? null : describeOutage(view.health()));
     status.put("catching_up", describeReturn());
     status.put("warnings", listWarnings());
+    status.put("format_version", findFormatVersion(environment.address().site()));
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put(
@@ -169,6 +170,10 @@ final class StatusReport {
       warnings.add(StatusWarnings.createRecoveryWarning(recoveringNodeIds));
     }
     return warnings;
+  }
+
+  private @Nullable Integer findFormatVersion(int site) {
+    return layout == null ? null : layout.getFormatVersion(site);
   }
 
   private String getSiteState() {
@@ -344,6 +349,7 @@ final class StatusReport {
     description.put(
         "availability", summary == null ? null : summary.health().availability().getWireName());
     description.put("outage", summary == null ? null : describeOutage(summary.health()));
+    description.put("format_version", findFormatVersion(site));
     description.put("releases", summary == null ? null : summary.releases());
     description.put(
         "silent_sites",

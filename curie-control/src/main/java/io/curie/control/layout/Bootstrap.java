@@ -122,7 +122,7 @@ public final class Bootstrap {
     if (current != null && request.preparedActor() == current.actor()) {
       current.pendingNonces().remove(source);
       if (current.pendingNonces().isEmpty()) {
-        finish(Placement.createLayout(environment.cluster(), current.actor()));
+        finish(createFirstLayout(current.actor()));
       }
     } else if (current != null && proposedNonce != null && proposedNonce == request.nonce()) {
       environment.network().send(source, new BootstrapProposal(proposedNonce, current.actor()));
@@ -136,6 +136,14 @@ public final class Bootstrap {
       // The next attempt waits for requests that are likely to postdate these proposals.
       requestNonces.clear();
     }
+  }
+
+  private SiteLayout createFirstLayout(int actor) {
+    SiteLayout layout = Placement.createLayout(environment.cluster(), actor);
+    var editor = new LayoutEditor(layout);
+    editor.raiseFormatVersion(
+        environment.address().site(), environment.getLowestHandshakeVersion(nodes));
+    return editor.buildVersion(layout.version());
   }
 
   private void acceptProposal(int actor) {

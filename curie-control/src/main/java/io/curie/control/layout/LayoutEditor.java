@@ -6,19 +6,23 @@ import io.curie.control.api.SiteLayout.Move;
 import io.curie.control.api.SiteLayout.RegisterConfig;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupHost;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Builds the next version of a {@link SiteLayout}. */
 public final class LayoutEditor {
   private final SiteLayout base;
   private final List<List<Node>> siteNodes;
+  private final List<Integer> formatVersions;
   private final Set<Integer> retiredSites;
   private final Set<Integer> drainedNodeIds;
   private final List<List<Integer>> replicas;
@@ -35,6 +39,7 @@ public final class LayoutEditor {
   public LayoutEditor(SiteLayout base) {
     this.base = base;
     siteNodes = new ArrayList<>(base.siteNodes());
+    formatVersions = new ArrayList<>(base.formatVersions());
     retiredSites = new TreeSet<>(base.retiredSites());
     drainedNodeIds = new TreeSet<>(base.drainedNodeIds());
     replicas = new ArrayList<>(base.replicas());
@@ -57,6 +62,38 @@ public final class LayoutEditor {
   /** Adds the sites that were configured after the layout was created. */
   public void addConfiguredSites(ClusterConfig cluster) {
     cluster.sites().stream().skip(siteNodes.size()).forEach(site -> siteNodes.add(site.nodes()));
+  }
+
+  /** Records that all nodes of {@code site} have {@code version}. The local site must be first. */
+  public void raiseFormatVersion(int site, int version) {
+    if (version > FormatVersion.V5) {
+      formatVersions.addAll(
+          Collections.nCopies(siteNodes.size() - formatVersions.size(), FormatVersion.V5));
+      formatVersions.set(site, Math.max(version, formatVersions.get(site)));
+    }
+  }
+
+  /**
+   * Returns the format versions, in which a retired or added site has at least the lowest of the
+   * other sites, because it will receive their data.
+   */
+  private List<Integer> listFormatVersions() {
+    if (formatVersions.isEmpty()) {
+      return List.of();
+    }
+    int lowestVersion =
+        IntStream.range(0, formatVersions.size())
+            .filter(site -> !retiredSites.contains(site) || site == Actor.getSite(base.actor()))
+            .map(formatVersions::get)
+            .min()
+            .orElseThrow();
+    return IntStream.range(0, siteNodes.size())
+        .mapToObj(
+            site ->
+                site < formatVersions.size()
+                    ? Math.max(lowestVersion, formatVersions.get(site))
+                    : lowestVersion)
+        .toList();
   }
 
   public void setSiteNodes(int site, List<Node> nodes) {
@@ -205,6 +242,7 @@ public final class LayoutEditor {
         controlMembers,
         List.copyOf(replicas),
         List.copyOf(moves.values()),
-        register);
+        register,
+        listFormatVersions());
   }
 }

@@ -127,7 +127,7 @@ public final class LocalDirectory implements SiteDirectory {
     return siteNodeIds.get(site);
   }
 
-  /** Replaces the layout, and tells the network the endpoints that it has not seen. */
+  /** Replaces the layout, and tells the network the new endpoints and the format versions. */
   public void setLayout(SiteLayout newLayout) {
     layout = newLayout;
     for (int site = 0; site < Math.min(siteNodes.size(), newLayout.siteNodes().size()); site++) {
@@ -137,6 +137,7 @@ public final class LocalDirectory implements SiteDirectory {
           environment.network().setEndpoint(site, node.id(), node.peerEndpoint());
         }
       }
+      environment.network().setSiteVersion(site, newLayout.getFormatVersion(site));
       siteNodes.set(site, nodes);
       siteNodeIds.set(site, getIds(nodes));
     }

@@ -61,7 +61,8 @@ public final class Placement {
             controlMembers,
             assignSlots(cluster, nodes),
             List.of(),
-            new RegisterConfig(1, controlMembers));
+            new RegisterConfig(1, controlMembers),
+            List.of());
     var editor = new LayoutEditor(rotated);
     boolean hasChanged = true;
     while (hasChanged) {

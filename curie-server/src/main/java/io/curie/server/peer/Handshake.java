@@ -2,6 +2,7 @@ package io.curie.server.peer;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Address;
 import io.curie.runtime.AddressCodec;
@@ -9,6 +10,7 @@ import io.curie.runtime.ClusterConfig;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -28,8 +30,7 @@ final class Handshake {
   static final int MAX_FRAME_BYTES = 8192;
 
   private static final int MAGIC = 0x43555250;
-  private static final int MIN_VERSION = 5;
-  private static final int MAX_VERSION = 5;
+  private static final int MAX_VERSION = FormatVersion.CURRENT;
   private static final int REFUSAL = 0;
 
   /** Every release starts its refusal of a wire version with this text. */
@@ -49,14 +50,14 @@ final class Handshake {
       Address source, Address destination, boolean isBulk, String endpoint, long processId) {}
 
   /** The acceptor's view of a valid hello, which is unauthenticated until the proof matches. */
-  record Acceptance(Hello hello, byte[] challenge, byte[] expectedProof) {
+  record Acceptance(Hello hello, int version, byte[] challenge, byte[] expectedProof) {
     void checkProof(byte[] proof) throws RefusedException {
       checkMac(expectedProof, proof);
     }
   }
 
   /** The dialer's view of an authentic challenge. */
-  record Answer(long acceptorProcessId, byte[] proof) {}
+  record Answer(int version, long acceptorProcessId, byte[] proof) {}
 
   /** The two ends must not talk. The message is safe to log and to send. */
   static final class RefusedException extends Exception {
@@ -81,8 +82,12 @@ final class Handshake {
   private final ClusterConfig cluster;
   private final String constants;
 
+  /** Per site, the lowest version that its nodes may have. */
+  private final AtomicIntegerArray minVersions;
+
   Handshake(ClusterConfig cluster) {
     this.cluster = cluster;
+    minVersions = new AtomicIntegerArray(cluster.sites().size());
     constants =
         "partition_count=%d shard_count=%d sites=%s,"
             .formatted(
@@ -91,8 +96,28 @@ final class Handshake {
                 String.join(",", cluster.sites().stream().map(ClusterConfig.Site::name).toList()));
   }
 
+  void raiseMinVersion(int site, int version) {
+    minVersions.accumulateAndGet(site, version, Math::max);
+  }
+
+  private int getMinVersion(int site) {
+    return Math.max(FormatVersion.OLDEST_PEER, minVersions.get(site));
+  }
+
+  /** Refuses {@code version} for {@code peer} if all nodes of its site have had a later one. */
+  void checkVersion(Address peer, int version) throws RefusedException {
+    if (version < getMinVersion(peer.site())) {
+      throw refuseVersion(getMinVersion(peer.site()));
+    }
+  }
+
+  private static RefusedException refuseVersion(int minVersion) {
+    return new RefusedException(VERSION_REFUSAL + minVersion + " to " + MAX_VERSION);
+  }
+
   byte[] createHello(Hello hello) {
-    var writer = new ByteWriter().writeInt(MAGIC).writeVarInt(MIN_VERSION).writeVarInt(MAX_VERSION);
+    var writer = new ByteWriter().writeInt(MAGIC);
+    writer.writeVarInt(getMinVersion(hello.destination().site())).writeVarInt(MAX_VERSION);
     AddressCodec.encode(hello.source(), writer);
     AddressCodec.encode(hello.destination(), writer);
     writer.writeBoolean(hello.isBulk()).writeString(hello.endpoint());
@@ -107,10 +132,10 @@ final class Handshake {
     if (reader.readInt() != MAGIC) {
       throw new MalformedDataException("hello has an unknown magic number");
     }
-    int lowestVersion = Math.max(MIN_VERSION, reader.readVarInt());
+    int lowestVersion = Math.max(FormatVersion.OLDEST_PEER, reader.readVarInt());
     int version = Math.min(MAX_VERSION, reader.readVarInt());
     if (version < lowestVersion) {
-      throw new RefusedException(VERSION_REFUSAL + MIN_VERSION + " to " + MAX_VERSION);
+      throw refuseVersion(FormatVersion.OLDEST_PEER);
     }
     var hello =
         new Hello(
@@ -133,18 +158,21 @@ final class Handshake {
       throw new RefusedException(
           "cluster.sites of node %d of site %d lacks %s".formatted(node, site, hello.source()));
     }
+    checkVersion(hello.source(), version);
     byte[] secret = cluster.secrets().current();
     var writer =
         new ByteWriter().writeVarInt(version).writeLong(processId).writeRaw(generateNonce());
     byte[] challenge =
         writer.writeRaw(computeMac(secret, 'A', helloBytes, writer.toByteArray())).toByteArray();
-    return new Acceptance(hello, challenge, computeMac(secret, 'D', helloBytes, challenge));
+    return new Acceptance(
+        hello, version, challenge, computeMac(secret, 'D', helloBytes, challenge));
   }
 
   /** Authenticates the acceptor. */
   Answer answerChallenge(byte[] helloBytes, byte[] challenge) throws RefusedException {
     var reader = new ByteReader(challenge);
-    if (reader.readVarInt() == REFUSAL) {
+    int version = reader.readVarInt();
+    if (version == REFUSAL) {
       throw new RefusedException(reader.readString());
     }
     long acceptorProcessId = reader.readLong();
@@ -158,7 +186,7 @@ final class Handshake {
       secret = cluster.secrets().current();
       checkMac(computeMac(secret, 'A', helloBytes, signedPart), mac);
     }
-    return new Answer(acceptorProcessId, computeMac(secret, 'D', helloBytes, challenge));
+    return new Answer(version, acceptorProcessId, computeMac(secret, 'D', helloBytes, challenge));
   }
 
   private boolean isInCluster(Address address) {

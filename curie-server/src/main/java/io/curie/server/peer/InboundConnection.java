@@ -18,7 +18,7 @@ final class InboundConnection extends PeerConnection {
       receiveHello(payload);
     } else {
       acceptance.checkProof(payload);
-      finishHandshake(acceptance.hello());
+      finishHandshake(acceptance.hello(), acceptance.version());
       transport.recordAccepted(acceptance.hello(), channel);
     }
   }

@@ -48,7 +48,8 @@ final class OutboundConnection extends PeerConnection {
             route.local(),
             route.isBulk(),
             endpoint.toString(),
-            answer.acceptorProcessId()));
+            answer.acceptorProcessId()),
+        answer.version());
     onEstablished.accept(this);
   }
 }

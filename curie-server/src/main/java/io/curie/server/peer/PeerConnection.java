@@ -47,8 +47,10 @@ abstract class PeerConnection extends ByteToMessageDecoder {
   abstract void receiveHandshakeFrame(byte[] payload) throws RefusedException;
 
   /** Adds this connection to its link. The other end has proved that it is {@code remote}. */
-  final void finishHandshake(Handshake.Hello remote) throws RefusedException {
-    transport.getPeer(remote.source()).addConnection(remote, this);
+  final void finishHandshake(Handshake.Hello remote, int version) throws RefusedException {
+    transport.getPeer(remote.source()).addConnection(remote, version, this);
+    // The site's version may have risen during the handshake.
+    transport.getHandshake().checkVersion(remote.source(), version);
     handshakeTimer.cancel(false);
     ShardNetwork network = transport.getNetwork(remote.destination().shard());
     link = network.getLink(remote.source(), remote.isBulk());

@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import io.curie.protocol.FormatVersion;
 import io.curie.server.net.Endpoint;
 import io.curie.server.peer.Handshake.Hello;
 import io.curie.server.peer.Handshake.RefusedException;
@@ -27,6 +28,7 @@ final class PeerNode {
   private final Set<PeerConnection> connections = new HashSet<>();
   private volatile @Nullable Endpoint dialOverride;
   private @Nullable Hello process;
+  private volatile int version = FormatVersion.OLDEST_PEER;
   private long lastReceiveNanos;
 
   synchronized void setEndpoint(EndpointSource source, Endpoint endpoint) {
@@ -66,15 +68,28 @@ final class PeerNode {
   }
 
   /** Registers an authenticated connection, and closes those of the process that it replaces. */
-  synchronized void addConnection(Hello hello, PeerConnection connection) throws RefusedException {
+  synchronized void addConnection(Hello hello, int handshakeVersion, PeerConnection connection)
+      throws RefusedException {
     checkProcess(hello);
     if (process != null && process.processId() != hello.processId()) {
       List.copyOf(connections).forEach(PeerConnection::close);
     }
     process = hello;
+    version = handshakeVersion;
     connections.add(connection);
     connection.channel.closeFuture().addListener(_ -> removeConnection(connection));
     recordReceive();
+  }
+
+  /** Returns the wire version of the last handshake. */
+  int getVersion() {
+    return version;
+  }
+
+  synchronized void closeIfOlderThan(int minVersion) {
+    if (version < minVersion) {
+      List.copyOf(connections).forEach(PeerConnection::close);
+    }
   }
 
   synchronized void recordReceive() {

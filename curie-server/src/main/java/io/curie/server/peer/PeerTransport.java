@@ -2,6 +2,7 @@ package io.curie.server.peer;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Message;
@@ -123,6 +124,23 @@ public final class PeerTransport {
       // The endpoint comes from an operator through a replicated log, so it must not stop nodes.
       LOG.warn("the peer endpoint of node {} of site {} {}", peerNode, peerSite, e.getMessage());
     }
+  }
+
+  int getHandshakeVersion(Address peer) {
+    return peer.site() == site && peer.node() == node.id()
+        ? FormatVersion.CURRENT
+        : getPeer(peer).getVersion();
+  }
+
+  /** Disconnects and refuses the nodes of {@code peerSite} that lack {@code version}. */
+  void raiseMinVersion(int peerSite, int version) {
+    handshake.raiseMinVersion(peerSite, version);
+    peers.forEach(
+        (key, peer) -> {
+          if (key.site() == peerSite) {
+            peer.closeIfOlderThan(version);
+          }
+        });
   }
 
   PeerNode getPeer(Address address) {

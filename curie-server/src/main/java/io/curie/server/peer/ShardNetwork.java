@@ -115,6 +115,16 @@ public final class ShardNetwork implements Network {
     transport.setEndpoint(PeerNode.EndpointSource.LAYOUT, site, node, endpoint);
   }
 
+  @Override
+  public int getHandshakeVersion(Address destination) {
+    return transport.getHandshakeVersion(destination);
+  }
+
+  @Override
+  public void setSiteVersion(int site, int version) {
+    transport.raiseMinVersion(site, version);
+  }
+
   public Address getAddress() {
     return address;
   }

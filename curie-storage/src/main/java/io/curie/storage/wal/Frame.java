@@ -27,10 +27,10 @@ record Frame(long position, byte[] payload, int storedBytes) {
 
   private static final int CONTIGUOUS_VERSION = 1;
 
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /** The versions that have the present layout. Format version 3 wrote version 2. */
-  private static final Set<Integer> SECTORED_VERSIONS = Set.of(2, 4, VERSION);
+  private static final Set<Integer> SECTORED_VERSIONS = Set.of(2, 4, 5, VERSION);
 
   private static final int VERSION_OFFSET = 4;
   private static final int LENGTH_OFFSET = 8;
