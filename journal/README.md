@@ -59,7 +59,8 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [heal-throughput](heal-throughput.md) | Joining a catch-up's rows once per site, on other threads |
 | | [deferred-joins](deferred-joins.md) | Staging and writing back outside the log's order; the cache at an admission; late credit |
 | | [leaf-merges](leaf-merges.md) | Rewriting posting blocks on reader threads |
-| | [bounded-admissions](bounded-admissions.md) | An oversized epoch or a long lag is a gap that a catch-up closes |
+| | [bounded-admissions](bounded-admissions.md) | An oversized epoch is a gap that a catch-up closes |
+| | [replication-lag](replication-lag.md) | Why the lag diverged beside slow machines, and the flow control that lets it drain |
 | | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
 | | [tag-spool](tag-spool.md) | One pass for a catch-up's postings |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |

@@ -1,5 +1,7 @@
 # Bounded admissions, and gaps
 
+[replication-lag.md](replication-lag.md) has the later rules for the window and for gaps.
+
 ## Problem
 
 A stream's backlog was replayed under three mechanisms: a window per partition, a count of 4,096 deltas per shard, and credit from the scheduler. None bounded an admission's duration, and queries wait for it:

@@ -29,6 +29,9 @@ final class ReplicaDriver {
   private static final int OVERDUE_DIVISOR = 10;
   private static final long MAX_OVERDUE_EXTENSION_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** This gives them 80% of the shard. Longer slices would add little, and delay each request. */
+  private static final int MAX_EXTENSION_TO_OTHER_RATIO = 3;
+
   private final Clock clock;
   private final Scheduler scheduler;
   private final WorkScheduler work;
@@ -159,9 +162,12 @@ final class ReplicaDriver {
    */
   private static long getContinuationNanos(long ageNanos, long otherNanos) {
     long overdueNanos = ageNanos - CONTINUATION_RAMP_NANOS;
-    return overdueNanos < 0
-        ? (long) ((double) otherNanos * ageNanos / CONTINUATION_RAMP_NANOS)
-        : otherNanos + Math.min(overdueNanos / OVERDUE_DIVISOR, MAX_OVERDUE_EXTENSION_NANOS);
+    if (overdueNanos < 0) {
+      return (long) ((double) otherNanos * ageNanos / CONTINUATION_RAMP_NANOS);
+    }
+    long maxExtensionNanos =
+        Math.min(MAX_OVERDUE_EXTENSION_NANOS, MAX_EXTENSION_TO_OTHER_RATIO * otherNanos);
+    return otherNanos + Math.min(overdueNanos / OVERDUE_DIVISOR, maxExtensionNanos);
   }
 
   /** The replicas of {@code queue} take turns, so that no backlog stops another group. */

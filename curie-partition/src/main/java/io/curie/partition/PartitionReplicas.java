@@ -98,6 +98,9 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   }
 
   private void runPeriodicTasks(Consumer<Boolean> purgeListener) {
+    services
+        .admissionBudget()
+        .setReplicaCounts(replicas.size(), services.statusPacer().getLeaderCount());
     replicas.values().forEach(replica -> replica.getLeadership().runPeriodicTasks());
     List<StagedRowsView> rows =
         replicas.values().stream()

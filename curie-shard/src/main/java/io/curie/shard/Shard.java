@@ -111,7 +111,7 @@ public final class Shard {
             new LargeMessageLimit(environment.clock()),
             statusPacer,
             new StreamOutbox(environment, statusPacer::getLeaderCount),
-            new AdmissionBudget(environment.clock(), environment.tuning(), work::getShare),
+            new AdmissionBudget(environment.clock(), environment.tuning()),
             new AppliedEpoch());
     replicas = new PartitionReplicas(services, this::stopGroups);
     groups =

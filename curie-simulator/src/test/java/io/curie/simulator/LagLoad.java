@@ -11,6 +11,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,10 @@ final class LagLoad {
   private final List<int[]> leadersBySite = new ArrayList<>();
   private final Map<String, List<Long>> latencyNanos = new TreeMap<>();
   private final Map<String, Integer> failureCounts = new TreeMap<>();
+  private final GrantObserver grants;
   private final String hotKey;
+  private long grantedWriteCount;
+  private long ungrantedWriteCount;
   private long createdCount;
   private long bulkWriteCount;
   private boolean isLoading;
@@ -43,6 +47,8 @@ final class LagLoad {
     this.cluster = cluster;
     events = cluster.getEvents();
     random = new RandomSource(options.getInt("seed"));
+    grants = new GrantObserver(events);
+    cluster.getNetwork().addObserver(grants);
     int partitionCount = options.getInt("partitions");
     hotKey =
         IntStream.iterate(0, index -> index + 1)
@@ -59,6 +65,13 @@ final class LagLoad {
   void resetStatistics() {
     latencyNanos.clear();
     failureCounts.clear();
+    grantedWriteCount = 0;
+    ungrantedWriteCount = 0;
+  }
+
+  /** Returns the part of the writes that have found their leader without a grant. */
+  double getUngrantedFraction() {
+    return (double) ungrantedWriteCount / (grantedWriteCount + ungrantedWriteCount);
   }
 
   /** Returns the number of failures by {@code OPERATION:CODE}. */
@@ -169,7 +182,15 @@ final class LagLoad {
 
   private void sendUpdate(int site, String key, Update.Builder update) {
     var request = new Request.UpdateRecord(TABLE, key, update.build(), null);
-    submit("write", findLeader(site, key), request);
+    SimulatedNode leader = findLeader(site, key);
+    int partition = Partitioner.getPartition(TABLE, key, cluster.getConfig().partitionCount());
+    var shard = new Address(site, leader.getId(), cluster.getConfig().getShardIndex(partition));
+    if (grants.holdsGrant(shard)) {
+      grantedWriteCount++;
+    } else if (grants.isKnown(shard)) {
+      ungrantedWriteCount++;
+    }
+    submit("write", leader, request);
   }
 
   private SimulatedNode findLeader(int site, String key) {

@@ -19,7 +19,7 @@ final class LagRun {
   /**
    * @param lagSeconds the age of the oldest invisible write at the end of each printed interval
    * @param visibilitySeconds the p99 of the time until a write is visible in another site
-   * @param ungrantedFraction the part of the time in which a write has to ask the register
+   * @param ungrantedFraction the part of the writes that have to ask the register
    */
   record Result(
       List<Double> lagSeconds,
@@ -42,17 +42,12 @@ final class LagRun {
     final long[] startBusyNanos = listBusyNanos();
     final long startEpochCount = frontiers.getEpochCount();
     final long startAdmissionCount = frontiers.getAdmissionCount();
-    final long startGrantMillis = frontiers.getGrantMillis();
     final long startRegisterCount = registerRequestCount;
-
-    double getUngrantedFraction() {
-      long grantMillis = frontiers.getGrantMillis() - startGrantMillis;
-      return Math.max(0, 1 - getRatePerSite(grantMillis) / 1000);
-    }
 
     String describeRates() {
       long[] busyNanos = listBusyNanos();
-      double capacityNanos = (events.getNowNanos() - startNanos) * (double) options.getInt("shards");
+      double capacityNanos =
+          (events.getNowNanos() - startNanos) * (double) options.getInt("shards");
       DoubleSummaryStatistics utilization =
           IntStream.range(0, busyNanos.length)
               .mapToDouble(index -> (busyNanos[index] - startBusyNanos[index]) / capacityNanos)
@@ -62,7 +57,7 @@ final class LagRun {
           .formatted(
               getRatePerSite(frontiers.getEpochCount() - startEpochCount),
               getRatePerSite(frontiers.getAdmissionCount() - startAdmissionCount),
-              100 * getUngrantedFraction(),
+              100 * load.getUngrantedFraction(),
               getRatePerSite(registerRequestCount - startRegisterCount),
               100 * utilization.getAverage(),
               100 * utilization.getMax(),
@@ -139,7 +134,7 @@ final class LagRun {
                   load.getFailureCounts()));
     }
     String summary = whole.describeRates() + " " + load.describeLatencies();
-    double ungrantedFraction = whole.getUngrantedFraction();
+    double ungrantedFraction = load.getUngrantedFraction();
     stopFaults();
     // The samples of the visibility need the admission of the last writes.
     events.runUntil(() -> frontiers.hasSampledUntil(endNanos), DRAIN_TIMEOUT);

@@ -1,20 +1,26 @@
 package io.curie.partition.stream;
 
+import io.curie.partition.stream.StagedEpochs.Size;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
 
 /**
  * What one admission of streams may cost a shard. It is held in memory, and queries wait while it
  * is merged. All counts and sizes are those of the shard's leaders. See
- * journal/bounded-admissions.md.
+ * journal/bounded-admissions.md and journal/replication-lag.md.
  */
 public final class AdmissionBudget {
   /** A shard follows two partitions for each that it leads, and all admit the same epochs. */
   private static final int REPLICAS_PER_LEADER = 3;
+
+  /** The merges of one admission. Queries may use an epoch that is a second old meanwhile. */
+  private static final long WINDOW_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** A window is at most this multiple of the deltas on which the estimate is based. */
+  private static final int MAX_EXTRAPOLATION_FACTOR = 4;
 
   /** Bounds the step that loads an admission on a large heap, to 32 MiB by default. */
   private static final long MAX_CHUNK_COUNT = 512;
@@ -33,16 +39,15 @@ public final class AdmissionBudget {
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(20).toNanos();
 
   private final Clock clock;
-  private final DoubleSupplier backgroundShare;
   private final long maxBytes;
   private final long maxUnloadedCount;
   private final Map<Integer, StagedEpochs> stagedByActor = new HashMap<>();
   private long mergedDeltaCount;
   private long mergeNanos;
+  private double replicasPerLeader = REPLICAS_PER_LEADER;
 
-  public AdmissionBudget(Clock clock, Tuning tuning, DoubleSupplier backgroundShare) {
+  public AdmissionBudget(Clock clock, Tuning tuning) {
     this.clock = clock;
-    this.backgroundShare = backgroundShare;
     maxBytes = getMaxBytes(tuning);
     maxUnloadedCount =
         UNLOADED_BYTES_FACTOR
@@ -62,6 +67,12 @@ public final class AdmissionBudget {
     }
   }
 
+  /** Records the shard's replicas. It leads more than a third of them if it relieves slow nodes. */
+  public void setReplicaCounts(int replicaCount, int leaderCount) {
+    replicasPerLeader =
+        leaderCount == 0 ? REPLICAS_PER_LEADER : (double) replicaCount / leaderCount;
+  }
+
   /** An estimate that leaves every epoch to a catch-up would otherwise never be corrected. */
   void resetEstimate() {
     mergedDeltaCount = INITIAL_DELTA_COUNT;
@@ -74,12 +85,14 @@ public final class AdmissionBudget {
 
   /** Returns how many deltas the shard is expected to merge in {@code durationNanos}. */
   long estimateDeltaCount(long durationNanos) {
-    return (long) ((double) durationNanos * mergedDeltaCount / mergeNanos / REPLICAS_PER_LEADER);
+    return (long) ((double) durationNanos * mergedDeltaCount / mergeNanos / replicasPerLeader);
   }
 
-  /** Like {@link #estimateDeltaCount}, for the background share of {@code durationNanos}. */
-  long estimateBackgroundDeltaCount(long durationNanos) {
-    return estimateDeltaCount((long) (durationNanos * backgroundShare.getAsDouble()));
+  /** Returns what one actor may contribute to an admission, besides its first epoch. */
+  Size getWindowShare() {
+    int actorCount = countCompetingActors();
+    long windowNanos = Math.min(WINDOW_NANOS, MAX_EXTRAPOLATION_FACTOR * mergeNanos);
+    return new Size(estimateDeltaCount(windowNanos) / actorCount, maxBytes / actorCount);
   }
 
   long getMaxBytes() {
@@ -98,7 +111,7 @@ public final class AdmissionBudget {
   }
 
   /** Returns the positive number of actors that divide an admission. */
-  int countCompetingActors() {
+  private int countCompetingActors() {
     int actorCount = 0;
     for (StagedEpochs staged : stagedByActor.values()) {
       actorCount += staged.exceedsOneAdmission() ? 1 : 0;

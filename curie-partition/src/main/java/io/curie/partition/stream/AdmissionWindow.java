@@ -22,7 +22,6 @@ final class AdmissionWindow {
   private final StagedEpochs shardEpochs;
   private final NavigableMap<Long, Size> addedSizesByEpoch = new TreeMap<>();
   private long addedSequence;
-  private long knownSequence;
   private long truncationCount;
   private boolean mayMergeFromDisk;
 
@@ -37,9 +36,8 @@ final class AdmissionWindow {
    *
    * @param sealedEpoch the last epoch that is wholly staged here
    * @param sourceEpoch the last epoch that the stream's source has sealed, or 0
-   * @param sourceSequence the last delta that the source has applied, or 0
    */
-  long pollAdmissibleEpoch(Epoch latest, long sealedEpoch, long sourceEpoch, long sourceSequence) {
+  long pollAdmissibleEpoch(Epoch latest, long sealedEpoch, long sourceEpoch) {
     long admittedEpoch = shardEpochs.learnEpoch(latest);
     while (!addedSizesByEpoch.isEmpty() && addedSizesByEpoch.firstKey() <= admittedEpoch) {
       addedSizesByEpoch.pollFirstEntry();
@@ -50,9 +48,7 @@ final class AdmissionWindow {
     }
     long appliedSequence = deltas.getAppliedSequences().get(actor);
     long stagedSequence = deltas.getStagedSequence(actor);
-    long previousSequence = Math.max(knownSequence, appliedSequence);
-    knownSequence = Math.max(previousSequence, Math.max(sourceSequence, stagedSequence));
-    shardEpochs.recordSource(Math.max(sourceEpoch, sealedEpoch), knownSequence - previousSequence);
+    shardEpochs.recordSeal(Math.max(sourceEpoch, sealedEpoch));
     addedSequence = Math.max(addedSequence, appliedSequence);
     long limitEpoch = addStagedDeltas(admittedEpoch, stagedSequence);
     shardEpochs.updateVerdict();

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One actor's unadmitted epochs in all leaders of a shard. It decides how many the next admission
- * may cover, or that they are a <em>gap</em>, which a catch-up closes.
+ * may cover, or that the next one is a <em>gap</em>, which a catch-up closes. A lag alone is no
+ * gap, because a stream repairs it for less than a catch-up; see journal/replication-lag.md.
  */
 final class StagedEpochs {
   /** {@code heapBytes} estimates what the deltas occupy while they are merged. */
@@ -27,33 +28,23 @@ final class StagedEpochs {
     }
   }
 
-  /** Queries may use an epoch that is about this old, so they rarely wait for such a merge. */
-  private static final long MAX_ADMISSION_NANOS = Duration.ofMillis(300).toNanos();
-
-  /** An epoch is admitted whole, so even in a live stream one that takes longer is a gap. */
-  private static final long MAX_EPOCH_NANOS = Duration.ofMillis(600).toNanos();
-
-  /** So long without an admission can leave a gap. */
-  private static final long MIN_INTERRUPTION_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** The epochs of a busy origin in that time, for a shard that was down meanwhile. */
-  private static final int MIN_INTERRUPTION_EPOCH_COUNT = 30;
-
-  /** A stream that recovers in this time, and in this many admissions, has no gap. */
-  private static final long MAX_RECOVERY_NANOS = Duration.ofSeconds(3).toNanos();
-
-  private static final int MAX_RECOVERY_ADMISSION_COUNT = 30;
+  /** An epoch is admitted whole while queries wait, so one that takes longer is a gap. */
+  private static final long MAX_EPOCH_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** No estimate of time makes fewer deltas a gap, because a cold JVM inflates it. */
   private static final int MIN_GAP_DELTA_COUNT = 1024;
 
+  /**
+   * More deltas in a stalled epoch are a gap whatever the estimate, which may precede a slowdown.
+   * Those of a live epoch come from a bulk load, which would outpace a catch-up too.
+   */
+  private static final int MAX_STALLED_DELTA_COUNT = 8192;
+
+  /** An epoch counts as stalled if no seal has arrived for so long before its own. */
+  private static final long STALL_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** Without a source for so long, the deltas of a gap are admitted if they fit in memory. */
   private static final long CATCH_UP_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-
-  // The estimate may be outdated, so each admission has a bounded multiple of the last one's
-  // deltas.
-  private static final int GROWTH_FACTOR = 4;
-  private static final int INITIAL_DELTA_COUNT = 64;
 
   /** Bounds the cost of {@link #findLimitEpoch}. */
   private static final int MAX_ADMISSION_EPOCH_COUNT = 128;
@@ -65,20 +56,15 @@ final class StagedEpochs {
   private @Nullable CatchUp catchUp;
   private long admittedCatchUpId;
   private long admittedEpoch;
-  private long lastAdmittedCount;
 
   /** The last epoch that a source has sealed. */
   private long newestEpoch;
 
   private long newestEpochNanos;
-  private long newestEpochAtAdmission;
-  private long admissionNanos;
 
-  /** The deltas that the leaders have learned of since the last admission, staged or not. */
-  private long newDeltaCount;
+  /** This and the earlier epochs may have stalled. */
+  private long stalledEpoch;
 
-  private long previousNewDeltaCount;
-  private boolean isInterrupted;
   private boolean isTooSlow;
   private long tooSlowSinceNanos;
   private boolean exceedsOneAdmission;
@@ -93,11 +79,11 @@ final class StagedEpochs {
   long learnEpoch(Epoch epoch) {
     catchUp = epoch.catchUp();
     if (epoch.vector().get(actor) > admittedEpoch) {
-      recordAdmission(epoch.vector().get(actor));
+      admittedEpoch = epoch.vector().get(actor);
+      sizesByEpoch.headMap(admittedEpoch, /* inclusive= */ true).clear();
     }
     if (catchUp != null && catchUp.isAdmitted() && catchUp.id() != admittedCatchUpId) {
       admittedCatchUpId = catchUp.id();
-      previousNewDeltaCount = 0;
       if (isTooSlow) {
         budget.resetEstimate();
       }
@@ -105,31 +91,17 @@ final class StagedEpochs {
     return admittedEpoch;
   }
 
-  private void recordAdmission(long epoch) {
-    // An offer from before the verdict may still be admitted.
-    isInterrupted &= mayAwaitCatchUp();
-    admittedEpoch = epoch;
-    lastAdmittedCount = 0;
-    while (!sizesByEpoch.isEmpty() && sizesByEpoch.firstKey() <= epoch) {
-      lastAdmittedCount += sizesByEpoch.pollFirstEntry().getValue().deltaCount();
-    }
-    newestEpochAtAdmission = Math.max(newestEpoch, epoch);
-    admissionNanos = clock.getMonotonicNanos();
-    previousNewDeltaCount = newDeltaCount;
-    newDeltaCount = 0;
-  }
-
-  /** Records that a leader's source has {@code addedCount} further deltas. */
-  void recordSource(long sealedEpoch, long addedCount) {
+  /** Records that a leader, or its source, has the seal of {@code sealedEpoch}. */
+  void recordSeal(long sealedEpoch) {
     if (sealedEpoch > newestEpoch) {
       long nowNanos = clock.getMonotonicNanos();
-      if (nowNanos - newestEpochNanos >= MIN_INTERRUPTION_NANOS) {
+      if (nowNanos - newestEpochNanos >= STALL_NANOS) {
+        stalledEpoch = sealedEpoch;
         tooSlowSinceNanos = nowNanos; // No catch-up could start without a source.
       }
       newestEpoch = sealedEpoch;
       newestEpochNanos = nowNanos;
     }
-    newDeltaCount += addedCount;
   }
 
   void addDeltas(long epoch, Size size) {
@@ -140,15 +112,14 @@ final class StagedEpochs {
     sizesByEpoch.computeIfPresent(epoch, (_, sum) -> sum.equals(size) ? null : sum.minus(size));
   }
 
-  /**
-   * Decides whether the stream is too slow. A lag that has grown during admissions does not count:
-   * the origin then writes faster than this site merges, and would outpace a catch-up too.
-   */
+  /** Decides whether the merge of the next epoch would take too long. */
   void updateVerdict() {
-    isInterrupted |=
-        followsInterruption() && (exceedsRecovery() || exceedsDuration(MAX_ADMISSION_NANOS));
+    long maxDeltaCount = Math.max(MIN_GAP_DELTA_COUNT, budget.estimateDeltaCount(MAX_EPOCH_NANOS));
+    if (!sizesByEpoch.isEmpty() && sizesByEpoch.firstKey() <= stalledEpoch) {
+      maxDeltaCount = Math.min(maxDeltaCount, MAX_STALLED_DELTA_COUNT);
+    }
     boolean wasTooSlow = isTooSlow;
-    isTooSlow = isInterrupted || exceedsDuration(MAX_EPOCH_NANOS);
+    isTooSlow = getFirstSealedSize().deltaCount() > maxDeltaCount;
     if (isTooSlow && !wasTooSlow) {
       tooSlowSinceNanos = clock.getMonotonicNanos();
     }
@@ -170,22 +141,18 @@ final class StagedEpochs {
 
   /** Returns the last epoch that fits one admission, or {@code Long.MAX_VALUE} if all do. */
   long findLimitEpoch() {
-    int actorCount = budget.countCompetingActors();
-    long maxDeltaCount = getMaxDeltaCount(MAX_ADMISSION_NANOS / actorCount);
-    long targetDeltaCount = getTargetDeltaCount(MAX_ADMISSION_NANOS / actorCount);
+    Size share = budget.getWindowShare();
     exceedsOneAdmission = false;
     Size sum = Size.ZERO;
     int epochCount = 0;
     for (Map.Entry<Long, Size> staged : sizesByEpoch.entrySet()) {
-      boolean isTargetReached = sum.deltaCount() >= targetDeltaCount;
       sum = sum.plus(staged.getValue());
       exceedsOneAdmission =
           ++epochCount == 1
               ? exceedsMemory(sum)
-              : isTargetReached
-                  || epochCount > MAX_ADMISSION_EPOCH_COUNT
-                  || sum.deltaCount() > maxDeltaCount
-                  || sum.heapBytes() > budget.getMaxBytes() / actorCount;
+              : epochCount > MAX_ADMISSION_EPOCH_COUNT
+                  || sum.deltaCount() > share.deltaCount()
+                  || sum.heapBytes() > share.heapBytes();
       if (exceedsOneAdmission) {
         return staged.getKey() - 1;
       }
@@ -195,40 +162,6 @@ final class StagedEpochs {
 
   boolean exceedsOneAdmission() {
     return exceedsOneAdmission;
-  }
-
-  private boolean followsInterruption() {
-    return newestEpochNanos - admissionNanos >= MIN_INTERRUPTION_NANOS
-        || newestEpoch - newestEpochAtAdmission >= MIN_INTERRUPTION_EPOCH_COUNT;
-  }
-
-  private boolean exceedsRecovery() {
-    return newDeltaCount > MIN_GAP_DELTA_COUNT
-        && (newDeltaCount > budget.estimateDeltaCount(MAX_RECOVERY_NANOS)
-            || newDeltaCount
-                > MAX_RECOVERY_ADMISSION_COUNT
-                    * budget.estimateBackgroundDeltaCount(MAX_ADMISSION_NANOS));
-  }
-
-  /** Returns whether the merge of the next epoch is expected to take over {@code maxNanos}. */
-  private boolean exceedsDuration(long maxNanos) {
-    long deltaCount = getFirstSealedSize().deltaCount();
-    return deltaCount > MIN_GAP_DELTA_COUNT && deltaCount > budget.estimateDeltaCount(maxNanos);
-  }
-
-  /**
-   * An admission keeps up with the origin, and reduces a lag by the background share. It ends with
-   * the epoch that reaches this count, because that share can be less than one epoch.
-   */
-  private long getTargetDeltaCount(long maxNanos) {
-    return Math.max(newDeltaCount, previousNewDeltaCount)
-        + budget.estimateBackgroundDeltaCount(maxNanos);
-  }
-
-  private long getMaxDeltaCount(long maxNanos) {
-    return Math.min(
-        budget.estimateDeltaCount(maxNanos),
-        GROWTH_FACTOR * lastAdmittedCount + INITIAL_DELTA_COUNT);
   }
 
   /** A site receives one catch-up at a time, and one that brings other epochs can take minutes. */

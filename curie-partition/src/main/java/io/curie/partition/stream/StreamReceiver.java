@@ -137,10 +137,7 @@ final class StreamReceiver {
   long pollAdmissibleEpoch(Epoch latest, List<PeerLink> links) {
     watchOversizedEpoch(latest.vector().get(actor), links);
     return window.pollAdmissibleEpoch(
-        latest,
-        getSealedEpoch(),
-        source == null ? 0 : source.getSealedEpoch(actor),
-        source == null ? 0 : source.getAppliedSequence(actor));
+        latest, getSealedEpoch(), source == null ? 0 : source.getSealedEpoch(actor));
   }
 
   /** A site that has admitted more of the actor can be the source of a catch-up. */

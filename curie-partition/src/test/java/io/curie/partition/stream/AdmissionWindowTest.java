@@ -14,21 +14,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two leaders of a shard that merges 5,000 of their deltas in 300 ms, and may hold 16 MiB. */
+/** Two leaders of a shard that needs 60 µs for each of their deltas, and may hold 16 MiB. */
 final class AdmissionWindowTest implements Clock {
   private static final int LOCAL_ACTOR = 16;
   private static final int ACTOR = 17;
   private static final Tuning TUNING =
       Tuning.forHeap(768 << 20, Duration.ofDays(1), Duration.ofDays(1));
 
-  private final AdmissionBudget budget = new AdmissionBudget(this, TUNING, () -> 0.1);
+  private final AdmissionBudget budget = new AdmissionBudget(this, TUNING);
   private final List<Leader> leaders = List.of(new Leader(), new Leader());
   private long nowNanos;
   private long sealedEpoch;
   private long admittedEpoch;
   private CatchUp catchUp;
+
+  @BeforeEach
+  void recordInitialMerges() {
+    recordMerges(Duration.ofNanos(20_000));
+  }
 
   @Test
   void liveEpochsAreAdmittedAtOnceEvenInSmallBursts() {
@@ -51,29 +57,58 @@ final class AdmissionWindowTest implements Clock {
   }
 
   @Test
-  void lagOfAShortCutShrinksByTheBackgroundShare() {
-    stageEpochs(29, 100, 0);
+  void lagShrinksByOneWindowPerAdmission() {
+    stageEpochs(35, 500, 0);
     List<Long> lags = new ArrayList<>();
 
-    for (int count = 0; count < 6; count++) {
+    for (int count = 0; count < 4; count++) {
       lags.add(sealedEpoch - admitEpochs());
-      stageEpochs(1, 100, 0);
+      stageEpochs(1, 500, 0);
     }
 
-    assertThat(lags).containsExactly(28L, 25L, 22L, 19L, 16L, 13L);
+    assertThat(lags).containsExactly(25L, 16L, 7L, 0L);
+  }
+
+  @Test
+  void shardThatLeadsAllItsReplicasOffersThreeTimesAsMuch() {
+    budget.setReplicaCounts(2, 2);
+    stageEpochs(35, 500, 0);
+
+    assertThat(admitEpochs()).isEqualTo(30);
+  }
+
+  @Test
+  void windowGrowsWithTheMeasuredMerges() {
+    budget.resetEstimate();
+    stageEpochs(100, 5, 0);
+    assertThat(admitEpochs()).isEqualTo(2);
+
+    budget.recordMerge(60, 60 * 20_000);
+
+    assertThat(admitEpochs()).isEqualTo(12);
   }
 
   @Test
   void longCutWithFewDeltasIsNoGap() {
     stageEpochs(200, 1, 0);
 
-    assertThat(List.of(admitEpochs(), admitEpochs(), admitEpochs()))
-        .containsExactly(32L, 160L, 200L);
+    assertThat(List.of(admitEpochs(), admitEpochs())).containsExactly(128L, 200L);
   }
 
   @Test
-  void longCutIsAGapUntilItsCatchUpIsAdmitted() {
-    stageEpochs(100, 100, 0);
+  void longCutWithManyDeltasIsNoGap() {
+    nowNanos += Duration.ofSeconds(20).toNanos();
+    stageEpochs(100, 500, 0);
+
+    for (int count = 1; count <= 10; count++) {
+      assertThat(admitEpochs()).isEqualTo(10 * count);
+    }
+  }
+
+  @Test
+  void stalledEpochIsAGapUntilItsCatchUpIsAdmitted() {
+    stageStalledEpoch();
+    stageEpochs(99, 10, 0);
     verifyGap();
 
     catchUp = createCatchUp(0, 98);
@@ -82,13 +117,13 @@ final class AdmissionWindowTest implements Clock {
 
     catchUp = createCatchUp(9, 98);
     applyAdmission(98);
-    assertThat(admitEpochs()).isEqualTo(100);
+    assertThat(admitEpochs()).isEqualTo(99);
   }
 
   @Test
   void lagThatGrowsDuringAdmissionsIsNoGap() {
     for (int count = 1; count <= 25; count++) {
-      stageEpochs(3, 1500, 0);
+      stageEpochs(3, 6000, 0);
 
       assertThat(admitEpochs()).isEqualTo(count);
     }
@@ -96,7 +131,7 @@ final class AdmissionWindowTest implements Clock {
 
   @Test
   void slowEpochIsAdmittedIfNoCatchUpStarts() {
-    stageEpochs(1, 6000, 0);
+    stageStalledEpoch();
     verifyGap();
 
     nowNanos += Duration.ofSeconds(5).toNanos();
@@ -107,15 +142,18 @@ final class AdmissionWindowTest implements Clock {
   @Test
   void slowEpochDoesNotWaitForACatchUpThatLacksIt() {
     catchUp = createCatchUp(0, 0);
-    stageEpochs(1, 6000, 0);
+    stageStalledEpoch();
 
     assertThat(admitEpochs()).isEqualTo(1);
   }
 
   @Test
   void measuredMergesDecideWhetherAnEpochIsSlow() {
-    budget.recordMerge(20, Duration.ofMillis(20).toNanos());
-    stageEpochs(1, 600, 0);
+    stageEpochs(2, 600, 0);
+    recordMerges(Duration.ofNanos(800_000));
+    assertThat(admitEpochs()).isEqualTo(1);
+
+    recordMerges(Duration.ofMillis(1));
 
     verifyGap();
   }
@@ -159,10 +197,23 @@ final class AdmissionWindowTest implements Clock {
     return 0;
   }
 
+  /** Replaces the estimate with {@code deltaDuration} for each of the three replicas. */
+  private void recordMerges(Duration deltaDuration) {
+    budget.resetEstimate();
+    for (int count = 0; count < 1000; count++) {
+      budget.recordMerge(20, 20 * deltaDuration.toNanos());
+    }
+  }
+
   private void verifyGap() {
     long expectedEpoch = admittedEpoch;
     assertThat(admitEpochs()).isEqualTo(expectedEpoch);
     assertThat(leaders.getLast().window.isGap()).isTrue();
+  }
+
+  private void stageStalledEpoch() {
+    nowNanos += Duration.ofSeconds(3).toNanos();
+    stageEpochs(1, 4097, 0);
   }
 
   /** Stages and seals epochs with {@code deltaCount} deltas in each leader. */
@@ -207,7 +258,7 @@ final class AdmissionWindowTest implements Clock {
     long pollOffer() {
       VersionVector vector = createVector(admittedEpoch);
       var latest = new Epoch(1, LOCAL_ACTOR, vector, List.of(), catchUp, List.of(), List.of(), 0);
-      return window.pollAdmissibleEpoch(latest, sealedEpoch, 0, 0);
+      return window.pollAdmissibleEpoch(latest, sealedEpoch, 0);
     }
   }
 }

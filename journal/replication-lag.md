@@ -1,0 +1,53 @@
+# Replication beside slow machines
+
+## Problem
+
+Release 0.3.1 survived a dead node well, and a slow one badly. On a site of 40 machines the lag grew without bound while the mean utilization was under 65%, and then a catch-up overloaded every site.
+
+`ReplicationLagBenchmark` reproduces that in the simulator, with 5 sites of 12 nodes and 48 partitions. It splits the lag into stages. In the scenario *two*, everything was staged within 1.3 s,
+and then waited 11 s for its admission. Five feedback loops were found:
+
+1. **A small window per round.** An admission covered at most 300 ms of merging, and less under two further rules, for the background share and for growth. A leader offers nothing while it merges, so only half of the epochs admitted anything.
+2. **Shedding shrank the window.** The budget assumed three replicas per leader. A healthy node that took over the leaderships of slow ones got a third of its window.
+3. **The stream took a slow shard for a congested link,** and its window fell toward 2 KiB per round trip. Unsent deltas of a hot key were up to 5.3 s old.
+4. **One shard's estimate started a catch-up for its whole site,** after any interruption of 3 s.
+5. **A stalled partition counted as a cut.** After 3 s of silence, its sources kept only 256 KiB of backlog.
+
+## Experiments on ebdf0299
+
+Each rule was tried alone, behind a switch. A cell is the lag after 20 s and the p99 of the visibility, in seconds, for seed 1.
+
+| Change | three | two | hot |
+| --- | --- | --- | --- |
+| None | 7.7; 6.7 | 12.2; 11.1 | 10.6; 9.9 |
+| No lockstep between sites | | 12.2; 11.1 | |
+| Epochs skip the slow partitions' releases | | 12.1; 11.9 | |
+| The stream's window ignores the shards' delays | | | 10.1; 9.6 |
+| Offers during a merge | 6.0; 5.1 | 11.4; 10.7 | 9.6; 9.0 |
+| A window of 600 ms, and no other rule | 1.1; 2.9 | 1.8; 3.7 | 3.7; 3.4 |
+| No window at all | 0.9; 2.6 | 1.8; 3.8 | 2.2; 5.7 |
+
+**Wrong guess:** that the wait for the slowest release was the cause. Skipping it raised the epochs from 3.4 to 5.9 a second, and left the lag at 12 s.
+
+| Other design | Why not |
+| --- | --- |
+| Unbounded admissions | They gained at most 1.5 s, and failed three times as many writes at saturation. Queries must wait for whatever is visible. |
+| Hidden versions on arrival | The store has one hidden generation, and a stream needs one per unadmitted epoch, in records, postings and counts. With one, the flip waits for the slowest merge again. |
+| Hybrid clocks with a stable frontier | They order a client's operations by metadata that it carries, which Curie's promise of causality does not need. The frontier is still a minimum over all partitions. |
+| Revoking a silent partition's grant by timeout | A clock would decide safety. |
+
+## The admission window
+
+A shard's leaders together offer what the shard expects to merge in 600 ms, counting its actual replicas per leader. The rules for the background share and for growth are deleted.
+The window is at most four times the deltas behind the estimate, so that a cold estimate cannot admit seconds of work.
+
+**Wrong guess:** that larger admissions delay requests because they are loaded in one step. With the new window, a write and a get in `LargeAdmissionTest` took 22.7 ms against a limit of 20. A trace showed no step above 1 ms.
+The cause was the rule that lengthens the slices of an overdue merge by up to 10 ms: it did so also on an idle shard, where slices of 0.3 ms already give the merge nearly all the time.
+The extension is now at most three times the shard's other work, which still gives a merge 80% of the shard.
+
+## Gaps
+
+The rule about interruptions is deleted. A delta costs about 35 µs and a row 140 µs, so a catch-up is cheaper only above four deltas per key. An epoch is a gap if it exceeds the memory or 3 s of merging.
+
+An estimate can precede a slowdown, and `StalledEpochTest` fails three queries without a limit on the count. But a limit of 8,192 deltas for every epoch would make gaps of the live epochs of a bulk load.
+So it applies only to an epoch whose seal follows 3 s without one.
