@@ -22,6 +22,7 @@ import java.time.Duration;
  * @param feedRetention the time for which the change feed keeps more than {@code changeFeedBytes}
  * @param spooledLogBytes log bytes beyond {@code retainedLogBytes} that leaders keep on disk for
  *     lagging replicas
+ * @param largeSiteNodeCount the node count from which a site answers from cached counts and routes
  */
 public record Tuning(
     long checkpointBytes,
@@ -35,7 +36,9 @@ public record Tuning(
     Duration scrubPeriod,
     int statusesPerRound,
     Duration feedRetention,
-    long spooledLogBytes) {
+    long spooledLogBytes,
+    int largeSiteNodeCount) {
+  private static final int DEFAULT_LARGE_SITE_NODE_COUNT = 7;
   private static final int DEFAULT_STATUSES_PER_ROUND = 8;
   private static final int SPOOLED_PER_RETAINED_LOG_BYTE = 16;
 
@@ -52,7 +55,8 @@ public record Tuning(
           Duration.ofDays(1),
           DEFAULT_STATUSES_PER_ROUND,
           Duration.ofHours(12),
-          SPOOLED_PER_RETAINED_LOG_BYTE * (32L << 20));
+          SPOOLED_PER_RETAINED_LOG_BYTE * (32L << 20),
+          DEFAULT_LARGE_SITE_NODE_COUNT);
 
   /**
    * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and no
@@ -80,18 +84,24 @@ public record Tuning(
         scrubPeriod,
         DEFAULT_STATUSES_PER_ROUND,
         Duration.ofSeconds(10),
-        /* spooledLogBytes= */ 0);
+        /* spooledLogBytes= */ 0,
+        DEFAULT_LARGE_SITE_NODE_COUNT);
   }
 
   public Tuning withStatusesPerRound(int count) {
-    return copyWith(count, spooledLogBytes);
+    return copyWith(count, spooledLogBytes, largeSiteNodeCount);
   }
 
   public Tuning withSpooledLogBytes(long sizeBytes) {
-    return copyWith(statusesPerRound, sizeBytes);
+    return copyWith(statusesPerRound, sizeBytes, largeSiteNodeCount);
   }
 
-  private Tuning copyWith(int newStatusesPerRound, long newSpooledLogBytes) {
+  public Tuning withLargeSiteNodeCount(int count) {
+    return copyWith(statusesPerRound, spooledLogBytes, count);
+  }
+
+  private Tuning copyWith(
+      int newStatusesPerRound, long newSpooledLogBytes, int newLargeSiteNodeCount) {
     return new Tuning(
         checkpointBytes,
         retainedLogBytes,
@@ -104,7 +114,8 @@ public record Tuning(
         scrubPeriod,
         newStatusesPerRound,
         feedRetention,
-        newSpooledLogBytes);
+        newSpooledLogBytes,
+        newLargeSiteNodeCount);
   }
 
   /** Returns the size up to which a partition's received deltas may wait for a shared append. */
@@ -140,7 +151,8 @@ public record Tuning(
         scrubPeriod,
         DEFAULT_STATUSES_PER_ROUND,
         feedRetention,
-        SPOOLED_PER_RETAINED_LOG_BYTE * memory.getRetainedLogBytes());
+        SPOOLED_PER_RETAINED_LOG_BYTE * memory.getRetainedLogBytes(),
+        DEFAULT_LARGE_SITE_NODE_COUNT);
   }
 
   public MemoryBudget getMemory() {

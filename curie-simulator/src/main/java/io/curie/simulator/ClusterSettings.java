@@ -29,6 +29,8 @@ record ClusterSettings(
     CostModel costs,
     boolean hasUncachedData,
     long largeInputBytes) {
+  private static final int LARGE_NODE_COUNT = 12;
+  private static final int LARGE_PARTITION_COUNT = 64;
 
   /** Returns settings with 80 ms round trips between sites and fast disks. */
   static ClusterSettings of(
@@ -71,8 +73,13 @@ record ClusterSettings(
         largeInputBytes);
   }
 
-  /** Returns random settings. Small clusters are likelier, because they are cheaper to run. */
-  static ClusterSettings draw(RandomSource random) {
+  /**
+   * Returns random settings. Small clusters are likelier, because they are cheaper to run.
+   *
+   * @param hasLargeSites whether each site has so many nodes and partitions that a node holds only
+   *     a part of the data, and leads many partitions
+   */
+  static ClusterSettings draw(RandomSource random, boolean hasLargeSites) {
     int shardCount = random.nextBoolean(0.25) ? 2 : 1;
     var tuning =
         new Tuning(
@@ -88,10 +95,22 @@ record ClusterSettings(
     // A third of the clusters spool nothing, so that lagging replicas need snapshots.
     tuning =
         tuning.withSpooledLogBytes(tuning.retainedLogBytes() % 3 * 4 * tuning.checkpointBytes());
+    int siteCount = random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5));
+    int nodeCount = random.chooseElement(List.of(3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7));
+    int partitionCount = random.nextInt(2, 5);
+    if (hasLargeSites) {
+      siteCount = siteCount <= 3 ? 2 : 3;
+      nodeCount = LARGE_NODE_COUNT;
+      partitionCount = LARGE_PARTITION_COUNT;
+    }
+    // Half of the sites start at the threshold, or cross it with their first added node.
+    if (tuning.checkpointBytes() % 2 == 0) {
+      tuning = tuning.withLargeSiteNodeCount(nodeCount + (tuning.backlogBytes() % 4 == 0 ? 1 : 0));
+    }
     return new ClusterSettings(
-        random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5)),
-        random.chooseElement(List.of(3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7)),
-        random.nextInt(2, 5),
+        siteCount,
+        nodeCount,
+        partitionCount,
         shardCount,
         tuning.chunkBytes() % 2 == 0 ? tuning : tuning.withStatusesPerRound(1),
         random.nextLogUniform(50_000, 2_000_000),

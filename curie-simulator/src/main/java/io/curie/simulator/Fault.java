@@ -19,6 +19,12 @@ enum Fault {
   /** A node loses all messages of one protocol, for example so that it leads in a stale term. */
   PROTOCOL_LOSS,
   SLOW_DISK,
+  /** The logs of one or two nodes sync slowly, while their stores do not. */
+  SLOW_LOGS,
+  /** All work of one node takes longer. It needs a {@link CostModel}. */
+  SLOW_MACHINE,
+  /** The links between one node and its site have a high delay or a low bandwidth. */
+  SLOW_LOCAL_LINK,
   FULL_DISK,
   FAILING_DISK,
   CORRUPT_DISK,
@@ -35,6 +41,8 @@ enum Fault {
   SPLIT,
   /** The link between two sites, or from one node to other sites, fails in one or both ways. */
   REMOTE_CUT,
+  /** A link to other sites has a high delay or a low bandwidth. */
+  SLOW_REMOTE_LINK,
   /** Messages to and from other sites are lost, duplicated and reordered. */
   REMOTE_PACKET_FAULTS;
 

@@ -209,6 +209,9 @@ final class FaultInjector {
     Duration duration =
         switch (kind) {
           case SPLIT, REMOTE_CUT, JITTER -> random.nextMillis(500, 8000);
+          // A site needs several seconds to recognize a slow component.
+          case SLOW_LOGS, SLOW_MACHINE, SLOW_LOCAL_LINK, SLOW_REMOTE_LINK ->
+              random.nextMillis(2000, 16_000);
           default -> random.nextMillis(20, 4000);
         };
     startFault(kind, node, duration);
@@ -258,6 +261,13 @@ final class FaultInjector {
               node::setSyncNanos,
               random.nextMillis(30, 1000).toNanos(),
               cluster.getSettings().syncNanos());
+      case SLOW_LOGS -> delayLogs(node);
+      case SLOW_MACHINE ->
+          cluster.getSettings().costs().equals(CostModel.FREE)
+              ? null
+              : setProperty(node::setCpuSlowdown, (int) random.nextLogUniform(3, 100), 1);
+      case SLOW_LOCAL_LINK -> addBottleneck(drawLocalLinks(node));
+      case SLOW_REMOTE_LINK -> addBottleneck(drawRemoteLinks(node));
       case CLOCK_JUMP ->
           setProperty(
               node::setClockOffset,
@@ -295,7 +305,7 @@ final class FaultInjector {
       case NODE_ADDITION ->
           changeMembership(
               site,
-              cluster.getNodes(site).size() < 8,
+              cluster.getNodes(site).size() < Math.max(8, cluster.getSettings().nodeCount() + 2),
               // The node gets requests from its start, but can serve them only once it is added.
               () -> membership.addNode(site, () -> recordFault(site)));
       case NODE_REMOVAL ->
@@ -317,6 +327,26 @@ final class FaultInjector {
   private static <T> Runnable setProperty(Consumer<T> setter, T faultyValue, T normalValue) {
     setter.accept(faultyValue);
     return () -> setter.accept(normalValue);
+  }
+
+  /** Delays the log of {@code node}, and that of a random node of its site. */
+  private Runnable delayLogs(SimulatedNode node) {
+    List<SimulatedNode> nodes =
+        List.of(node, random.chooseElement(cluster.getNodes(node.getSite())));
+    return setProperty(
+        delayNanos -> nodes.forEach(slowNode -> slowNode.setLogDelayNanos(delayNanos)),
+        random.nextMillis(10, 500).toNanos(),
+        0L);
+  }
+
+  private Runnable addBottleneck(BiPredicate<Address, Address> links) {
+    return cluster
+        .getNetwork()
+        .addBottleneck(
+            new Bottleneck(
+                drawDirections(links),
+                random.nextMillis(2, 500),
+                random.nextLogUniform(10 << 10, 10 << 20)));
   }
 
   /** Site 0 is never wiped, so that the table and its index survive. */

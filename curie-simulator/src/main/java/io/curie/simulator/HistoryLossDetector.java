@@ -16,7 +16,8 @@ import java.util.Set;
 
 /**
  * Finds the partitions in which the loss of an incarnation met an open gap: a catch-up from it had
- * delivered writes, and after its loss the receiver asks for whatever remains of their history.
+ * delivered writes, and after its loss the receiver asks for whatever remains of their history, or
+ * learns from a site that has already done so which part is missing.
  */
 final class HistoryLossDetector implements SimulatedNetwork.Observer {
   private record Receiver(int site, int wipeCount, int partition) {}
@@ -47,11 +48,16 @@ final class HistoryLossDetector implements SimulatedNetwork.Observer {
       case CatchUpMessage.RowChunk chunk when chunk.pinSequences() != null ->
           recordTransfer(
               source.site(), getReceiver(destination, chunk.partition()), chunk.pinSequences());
-      case HistoryMessage.Pull pull
-          when pull.acceptsPartial()
-              && hasLostSource(getReceiver(source, pull.partition()), pull.gap()) ->
-          interruptedOrigins.add(new Origin(Actor.getSite(pull.gap().actor()), pull.partition()));
+      case HistoryMessage.Pull pull when pull.acceptsPartial() -> recordLoss(source, pull);
+      case HistoryMessage.Items items when items.missingRange() != null ->
+          recordLoss(destination, items.pull());
       default -> {}
+    }
+  }
+
+  private void recordLoss(Address receiver, HistoryMessage.Pull pull) {
+    if (hasLostSource(getReceiver(receiver, pull.partition()), pull.gap())) {
+      interruptedOrigins.add(new Origin(Actor.getSite(pull.gap().actor()), pull.partition()));
     }
   }
 

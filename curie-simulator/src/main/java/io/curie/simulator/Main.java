@@ -77,6 +77,7 @@ public final class Main {
     for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) {
       var simulation = new Simulation(seed);
       EventQueue events = simulation.getCluster().getEvents();
+      long startNanos = System.nanoTime();
       Throwable failure =
           Watchdog.findFailure(simulation::run, events::getEventCount, EVENT_TIMEOUT);
       if (failure != null) {
@@ -86,6 +87,15 @@ public final class Main {
         System.out.printf(
             "seed %d failed: %.1500s%n",
             seed, failure instanceof Violation ? failure.getMessage() : failure);
+      }
+      if (Boolean.getBoolean("printCosts")) {
+        System.out.printf(
+            Locale.ROOT,
+            "seed %d took %.1f s for %d events and %d writes%n",
+            seed,
+            (System.nanoTime() - startNanos) / 1e9,
+            events.getEventCount(),
+            simulation.getWriteCount());
       }
       runCount.incrementAndGet();
       traceHash.addAndGet(simulation.getCluster().getNetwork().getTraceHash());

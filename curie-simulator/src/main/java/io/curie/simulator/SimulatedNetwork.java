@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
 
@@ -50,6 +51,7 @@ final class SimulatedNetwork {
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private final Map<Address, Integer> actors = new HashMap<>();
   private final List<LinkFault> faults = new ArrayList<>();
+  private final List<Bottleneck> bottlenecks = new ArrayList<>();
 
   /** Per site and origin, the origin's last instant from which a chain of messages has arrived. */
   private final long[][] heardNanos;
@@ -79,6 +81,12 @@ final class SimulatedNetwork {
     return addFault(new LinkFault(filter, Message.class, 1, 0, 0, 0));
   }
 
+  /** Adds {@code bottleneck}, and returns the action that removes it. */
+  Runnable addBottleneck(Bottleneck bottleneck) {
+    bottlenecks.add(bottleneck);
+    return () -> bottlenecks.remove(bottleneck);
+  }
+
   /** Limits each connection between sites to {@code megabitsPerSecond}. */
   void limitBandwidth(int megabitsPerSecond) {
     remoteNanosPerByte = Byte.SIZE * 1000L / megabitsPerSecond;
@@ -92,6 +100,7 @@ final class SimulatedNetwork {
 
   void heal() {
     faults.clear();
+    bottlenecks.clear();
   }
 
   /** Adds {@code observer}, and returns the action that removes it. */
@@ -158,16 +167,30 @@ final class SimulatedNetwork {
         }
       }
     }
+    long queueNanos = 0;
+    for (Bottleneck bottleneck : bottlenecks) {
+      OptionalLong delayNanos =
+          bottleneck.enqueueMessage(source, destination, bytes.length, events.getNowNanos());
+      if (delayNanos.isEmpty()) {
+        return;
+      }
+      queueNanos = Math.max(queueNanos, delayNanos.getAsLong());
+    }
     var connection = new Connection(source, destination, message.isBulk());
-    deliver(drawDelayNanos(connection, bytes.length) + extraNanos, source, destination, bytes);
+    deliver(
+        drawDelayNanos(connection, bytes.length, queueNanos) + extraNanos,
+        source,
+        destination,
+        bytes);
   }
 
   /** Returns a delay that keeps the messages of {@code connection} in order. */
-  private long drawDelayNanos(Connection connection, int byteCount) {
+  private long drawDelayNanos(Connection connection, int byteCount, long queueNanos) {
     boolean isLocal = connection.source().site() == connection.destination().site();
     long nowNanos = events.getNowNanos();
     long arrivalNanos =
         nowNanos
+            + queueNanos
             + (isLocal ? settings.localDelayNanos() : settings.remoteDelayNanos())
             + random.nextLong(settings.localDelayNanos());
     long transmissionNanos = isLocal ? 0 : byteCount * remoteNanosPerByte;

@@ -32,6 +32,9 @@ final class Simulation {
   /** Several times the event count of the longest run that has passed. */
   private static final long MAX_EVENT_COUNT = 50_000_000;
 
+  /** One seed of this many has large sites. */
+  private static final int LARGE_SEED_PERIOD = 20;
+
   private final RandomSource random;
   private final SimulatedCluster cluster;
   private final History history;
@@ -46,7 +49,9 @@ final class Simulation {
 
   /** Creates the simulation that {@code seed} determines, settings included. */
   Simulation(long seed) {
-    this(new SimulatedCluster(seed, ClusterSettings.draw(new RandomSource(~seed))));
+    this(
+        new SimulatedCluster(
+            seed, ClusterSettings.draw(new RandomSource(~seed), hasLargeSites(seed))));
     if (seed % 2 == 1 || Boolean.getBoolean("recordHistory")) {
       recordHistory = new RecordHistoryChecker(cluster, history);
       workload.enableHistory(recordHistory);
@@ -87,6 +92,12 @@ final class Simulation {
     }
   }
 
+  private static boolean hasLargeSites(long seed) {
+    // The remainder alternates, so that both odd and even seeds have large sites.
+    return seed % LARGE_SEED_PERIOD == LARGE_SEED_PERIOD - 1 - seed / LARGE_SEED_PERIOD % 2
+        || Boolean.getBoolean("largeSites");
+  }
+
   /** Adds a job and its reverts to the workload, which gives the seed another run. */
   RevertWorkload enableReverts() {
     reverts = new RevertWorkload(cluster, cluster.splitRandom(), workload::isRunning);
@@ -95,6 +106,10 @@ final class Simulation {
 
   SimulatedCluster getCluster() {
     return cluster;
+  }
+
+  int getWriteCount() {
+    return history.getWriteCount();
   }
 
   /** Runs the simulation, and throws {@link Violation} at the first broken invariant. */

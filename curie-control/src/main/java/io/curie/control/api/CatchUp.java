@@ -22,12 +22,10 @@ public record CatchUp(
     VersionVector vectorBefore,
     VersionVector vectorAfter,
     Round round) {
-  /** From this size on, a site answers from cached counts and routes. */
-  public static final int MIN_CACHING_NODE_COUNT = 7;
-
   /**
-   * Such a site lists a catch-up for this long before it admits it. So for this time, a current
-   * epoch without a catch-up proves that no cached result misses a new one.
+   * A site that answers from cached counts and routes lists a catch-up for this long before it
+   * admits it. So for this time, a current epoch without a catch-up proves that no cached result
+   * misses a new one.
    */
   public static final Duration MIN_NOTICE = Duration.ofSeconds(1);
 

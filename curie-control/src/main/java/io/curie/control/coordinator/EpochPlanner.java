@@ -111,7 +111,7 @@ final class EpochPlanner {
     }
     return nowNanos < noticeEndNanos
         && !listed.isAdmitted()
-        && state.getLayout().nodes().size() >= CatchUp.MIN_CACHING_NODE_COUNT;
+        && state.getLayout().nodes().size() >= environment.tuning().largeSiteNodeCount();
   }
 
   private VersionVector getAdmissibleVector() {

@@ -1,6 +1,5 @@
 package io.curie.shard.query;
 
-import io.curie.control.api.CatchUp;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SnapshotIdCodec;
 import io.curie.crdt.IndexTerms;
@@ -53,6 +52,7 @@ public final class QueryService {
   }
 
   private final ReplicaSelector selector;
+  private final int largeSiteNodeCount;
   private final Function<List<Long>, Map<String, Long>> siteNamer;
   private final QueryEpochs epochs;
 
@@ -66,6 +66,7 @@ public final class QueryService {
       SiteClient siteClient, EpochService epochs, SiteCounter counter, TermRouter router) {
 
     selector = siteClient.selector();
+    largeSiteNodeCount = siteClient.environment().tuning().largeSiteNodeCount();
     siteNamer = siteClient::nameOtherSites;
     this.epochs = new QueryEpochs(siteClient, epochs);
 
@@ -361,7 +362,7 @@ public final class QueryService {
 
   /** A smaller site covers all partitions with two nodes, so routing would save no call. */
   private boolean isLargeSite() {
-    return selector.getNodeCount() >= CatchUp.MIN_CACHING_NODE_COUNT;
+    return selector.getNodeCount() >= largeSiteNodeCount;
   }
 
   /**
