@@ -7,7 +7,7 @@ The manual lists the [reproduced bugs](../docs/known-issues.md).
 No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.md#large-runs). These seeds fail a check of availability, not of an answer:
 
 - At dc9fb9eb, 299 of the 300 seeds from 15000000 passed. 15000225, 10005271, 11002067, 7400007, 6045 and 1149 get `overloaded` for a batch on shared keys, which is the [backlog of batches](bugs/batch-backlog-gets-overloaded.md#slower-disks) by its message; they were not traced again. 12100002 and 11002593 pass. 7400007 needs `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE|MAJORITY_LOSS'`, and 6045 and 1149 need `-DrecordHistory=true -DsiteOperationProbability=1`.
-- At 5a65bb79, the 550 seeds from 16000000 passed, and 279 of the 280 from 17000000. 17000269 ends with a history that stays incomplete after a site was wiped and retired, although the checker finds no lost entry. It is not traced, and has no test. Without b0f04a35 that seed takes another course and passes.
+- At 5a65bb79, the 550 seeds from 16000000 passed, and 279 of the 280 from 17000000. 17000269 was a [bug in the checker](simulation-checker.md#bugs-in-the-checker).
 - 1149, on an unmerged build, once failed otherwise: the change feed answered `no_quorum` right after a retirement. That was not reproduced, and has no test.
 
 ## Weak tests

@@ -106,6 +106,9 @@ Each was removed, and what then failed was examined.
   last frames, a power loss, and no reachable witness. The simulated damage now syncs the mark.
 - **Conflict ids change when a rejoin renames dots.** Reads with the same updates are now compared without them. Converged sites must still agree on them.
 - **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
+- **A lost history that the receiver learned of from others** (seed 17000269 of ebdf0299). Site 1 was wiped after site 0 had staged its catch-up, which site 0 admitted
+  at the retirement. The history of one delta was lost with it, so the documented result is an incomplete history. The checker allowed that only if the receiver had asked
+  for partial answers. Here the two other sites gave up first, and told site 0 which range was missing. That answer now counts too, and the same run passes.
 - **A write still in flight** completed during the final check, which then required it in every site at once.
 
 ## Making it find things
@@ -140,11 +143,12 @@ second transfer succeeds. The test now counts the catch-ups.
 
 | Part | Drawn from |
 | --- | --- |
-| Cluster | 2 to 5 sites, 3 to 7 nodes, 1 or 2 shards, 2 to 4 partitions; random link and disk latencies |
+| Cluster | 2 to 5 sites, 3 to 7 nodes, 1 or 2 shards, 2 to 4 partitions; in one seed of 20, 2 or 3 sites of 12 nodes with 64 partitions; random link and disk latencies. Half of the seeds put the threshold of a large site at their size or one above. |
 | Bounds | Log, backlog, change index, change feed, chunk and epoch history bounds so low that seconds of writes overflow them |
 | Requests | Updates of registers, sets, counters and maps; deletes and erasures; safe writes in half of the runs; contexts, `overwrite`, `require`, `after` and idempotent retries; gets, multi-gets, paged scans and queries, counts, index definitions; a change feed in each site |
 | Node faults | Crash that garbles the blocks being written, with or without refused connections; power loss of a site, pause, clock jump |
 | Disk faults | Slow, full, failing, corrupt, truncated or deleted log, empty, rolled back |
+| Slow components, for 2 to 16 s | A machine 3 to 100 times slower; the logs of two nodes; a node's or a site's links with up to 500 ms more delay, 10 KiB/s to 10 MiB/s, and a queue of one second |
 | Network faults | Splits; one-way and partial cuts; loss, duplication and reordering; loss of one protocol's messages. Within and between sites. |
 | Membership | Add, drain and remove a node; wipe a site and found it again |
 | Site operations, in a quarter of the rounds | Rolling restart; adding a site; retiring and rebuilding one; backup and restore; a rollback, also one that reaches a second site, or a lost majority, with salvage and rejoin. `-DsiteOperationProbability=1` puts one in every round, and `-DsiteOperations=REGEX` selects kinds. |
@@ -155,6 +159,11 @@ membership change, and the site must serve without it.
 Elections, snapshots, layout changes and the steps of a catch-up attract further faults and requests.
 
 In half of the seeds, messages, store writes and disk reads occupy a shard for simulated time.
+
+Until ebdf0299, only one seed in 13 had the seven nodes from which counts and routes are cached, and no node led more than four partitions. Seeds with large
+sites turned out cheap: 12 of them took 57 s of CPU each, against 39 s for the first 20 ordinary seeds, both with the JVM's warm-up on a busy machine.
+The expensive seeds are those with many writes to few keys, because every read returns and checks the ids of all earlier updates. One took over
+five minutes. So a run skips 70% of its requests after 4,000 writes. A profile of ordinary seeds is flat, with 78% in the shards' own code.
 
 ## Checks
 

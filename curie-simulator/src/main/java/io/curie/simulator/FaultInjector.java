@@ -2,14 +2,7 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.control.api.ControlMessage;
-import io.curie.control.coordinator.CoordinatorMessage;
-import io.curie.multiraft.GroupMessage;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.runtime.Address;
-import io.curie.runtime.Message;
-import io.curie.runtime.PartitionMessage;
-import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import io.curie.simulator.SimulatedNode.ShardDisk;
 import java.time.Duration;
@@ -34,14 +27,14 @@ final class FaultInjector {
       List.of(
           Fault.CRASH, Fault.CRASH, Fault.CORRUPT_DISK, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK);
 
-  private static final List<Class<? extends Message>> PROTOCOLS =
+  private static final List<Traffic> PROTOCOLS =
       List.of(
-          GroupMessage.class,
-          ControlMessage.class,
-          CoordinatorMessage.class,
-          PartitionMessage.class,
-          StreamMessage.class,
-          RequestMessage.class);
+          Traffic.RAFT,
+          Traffic.CONTROL,
+          Traffic.COORDINATION,
+          Traffic.PARTITION,
+          Traffic.STREAMS,
+          Traffic.CALLS);
 
   private static final class SiteState {
     /** The only node whose disk may lose data until the next call of {@link #start}. */
@@ -294,7 +287,7 @@ final class FaultInjector {
           network.addFault(
               new LinkFault(
                   (from, to) -> from.site() == site && to.site() == site,
-                  Message.class,
+                  Traffic.ALL,
                   0,
                   0,
                   random.nextDouble(0.3),
@@ -441,7 +434,7 @@ final class FaultInjector {
   private LinkFault drawPacketFault(BiPredicate<Address, Address> links) {
     return new LinkFault(
         drawDirections(links),
-        Message.class,
+        Traffic.ALL,
         random.nextBoolean() ? random.nextDouble(0.4) : 0,
         random.nextBoolean() ? random.nextDouble(0.4) : 0,
         random.nextDouble(),

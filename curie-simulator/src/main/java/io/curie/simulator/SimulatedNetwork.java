@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 
 /** Carries encoded messages between shards, with delay, cuts, loss, duplication and reordering. */
@@ -30,16 +31,49 @@ final class SimulatedNetwork {
   }
 
   /**
-   * Affects the messages of {@code protocol} for whose source and destination {@code filter} holds.
+   * Affects the messages of {@code traffic} for whose source and destination {@code filter} holds.
    * A delayed message arrives up to {@code maxDelayNanos} late, and others may pass it.
    */
   record LinkFault(
       BiPredicate<Address, Address> filter,
-      Class<? extends Message> protocol,
+      Predicate<Message> traffic,
       double lossProbability,
       double duplicationProbability,
       double delayProbability,
-      long maxDelayNanos) {}
+      long maxDelayNanos) {
+    LinkFault(
+        BiPredicate<Address, Address> filter,
+        Traffic traffic,
+        double lossProbability,
+        double duplicationProbability,
+        double delayProbability,
+        long maxDelayNanos) {
+      this(
+          filter,
+          traffic::includes,
+          lossProbability,
+          duplicationProbability,
+          delayProbability,
+          maxDelayNanos);
+    }
+
+    /** For a scenario about one message class, which no {@link Traffic} names. */
+    LinkFault(
+        BiPredicate<Address, Address> filter,
+        Class<? extends Message> messageClass,
+        double lossProbability,
+        double duplicationProbability,
+        double delayProbability,
+        long maxDelayNanos) {
+      this(
+          filter,
+          messageClass::isInstance,
+          lossProbability,
+          duplicationProbability,
+          delayProbability,
+          maxDelayNanos);
+    }
+  }
 
   private record Connection(Address source, Address destination, boolean isBulk) {}
 
@@ -78,7 +112,14 @@ final class SimulatedNetwork {
 
   /** Drops the messages that match {@code filter}; returns the action that heals the cut. */
   Runnable cut(BiPredicate<Address, Address> filter) {
-    return addFault(new LinkFault(filter, Message.class, 1, 0, 0, 0));
+    return drop(Traffic.ALL, filter);
+  }
+
+  /**
+   * Drops {@code traffic} on the links that match {@code filter}, until the returned action runs.
+   */
+  Runnable drop(Traffic traffic, BiPredicate<Address, Address> filter) {
+    return addFault(new LinkFault(filter, traffic, 1, 0, 0, 0));
   }
 
   /** Adds {@code bottleneck}, and returns the action that removes it. */
@@ -155,7 +196,7 @@ final class SimulatedNetwork {
     }
     long extraNanos = extraDelayNanos.applyAsLong(source, destination);
     for (LinkFault fault : faults) {
-      if (fault.filter().test(source, destination) && fault.protocol().isInstance(message)) {
+      if (fault.filter().test(source, destination) && fault.traffic().test(message)) {
         if (random.nextBoolean(fault.lossProbability())) {
           return;
         }

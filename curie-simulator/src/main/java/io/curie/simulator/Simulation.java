@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.FormatVersion;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
@@ -206,7 +205,7 @@ final class Simulation {
   }
 
   private void observeRefill(Address source, Address destination, Message message) {
-    if (message instanceof GroupMessage.SnapshotOffer) {
+    if (Traffic.STATE_TRANSFER_OFFERS.includes(message)) {
       cluster
           .getIncarnation(source.site())
           .recordRefill(destination.node(), cluster.getEvents().getNowNanos());

@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.AdminCalls.getMember;
 
 import io.curie.control.coordinator.PeerUpdate;
-import io.curie.multiraft.GroupMessage;
 import io.curie.partition.state.BatchCommand;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
@@ -374,8 +373,7 @@ final class SiteOperations {
                 && nodeIds.contains(from.node())
                 && !nodeIds.contains(to.node());
     SimulatedNetwork network = cluster.getNetwork();
-    Runnable restoreReplies =
-        network.addFault(new SimulatedNetwork.LinkFault(outbound, GroupMessage.class, 1, 0, 0, 0));
+    Runnable restoreReplies = network.drop(Traffic.RAFT, outbound);
     workload.startBurst(site);
     events.runFor(random.nextMillis(10, 500));
     Runnable heal = network.cut(outbound.or((from, to) -> outbound.test(to, from)));

@@ -28,6 +28,9 @@ final class Workload {
   private static final int RECENT_COUNT = 8;
   private static final String SECOND_INDEX = "by_symptom";
 
+  /** Beyond this count most requests are skipped, because each read costs as much as its trace. */
+  private static final int FULL_RATE_WRITE_COUNT = 4000;
+
   /** A write that succeeded, with the version that carries it to another site. */
   private record Acknowledgment(Write write, byte[] version) {}
 
@@ -120,7 +123,8 @@ final class Workload {
   }
 
   private void startRequest(SiteClient client, String key) {
-    if (cluster.getEvents().getNowNanos() >= endNanos) {
+    if (cluster.getEvents().getNowNanos() >= endNanos
+        || (history.getWriteCount() > FULL_RATE_WRITE_COUNT && random.nextBoolean(0.7))) {
       return;
     }
     switch (random.nextInt(23)) {

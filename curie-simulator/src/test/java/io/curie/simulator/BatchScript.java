@@ -11,7 +11,6 @@ import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
-import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -87,15 +86,10 @@ final class BatchScript {
         sites
             .cluster
             .getNetwork()
-            .addFault(
-                new SimulatedNetwork.LinkFault(
-                    (from, to) ->
-                        from.site() == site && from.node() == homeNode && to.node() != homeNode,
-                    RequestMessage.Call.class,
-                    1,
-                    0,
-                    0,
-                    0));
+            .drop(
+                Traffic.CALL_REQUESTS,
+                (from, to) ->
+                    from.site() == site && from.node() == homeNode && to.node() != homeNode);
     runUntilReplicated(site, BatchCommand.Commit.class::isInstance);
     sites.runSeconds(0.02);
     heal.run();

@@ -2,7 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -34,7 +33,7 @@ final class BulkPacingTest {
         .getNetwork()
         .addObserver(
             (_, _, message) ->
-                snapshotOfferCount += message instanceof GroupMessage.SnapshotOffer ? 1 : 0);
+                snapshotOfferCount += Traffic.STATE_TRANSFER_OFFERS.includes(message) ? 1 : 0);
     startLoad();
     int normalCount = countWrites(1);
     nodes.get(2).setCpuSlowdown(4);

@@ -2,9 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.catchup.CatchUpMessage.RowRequest;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
@@ -88,7 +85,12 @@ final class CatchUpRoundsTest {
         .getNetwork()
         .addFault(
             new LinkFault(
-                (from, _) -> from.site() == 1, RowRequest.class, lossProbability, 0, 0, 0));
+                (from, _) -> from.site() == 1,
+                Traffic.CATCH_UP_ROW_REQUESTS,
+                lossProbability,
+                0,
+                0,
+                0));
 
     assertThat(verifyVisibilityUntilAdmitted(rows)).isGreaterThan(Duration.ofSeconds(minSeconds));
     clients.stopClients();
@@ -133,7 +135,7 @@ final class CatchUpRoundsTest {
         .addFault(
             new LinkFault(
                 (from, to) -> from.site() == 2 && to.site() == 1,
-                StreamMessage.Batch.class,
+                Traffic.STREAM_DELTAS,
                 0.6,
                 0,
                 0,
@@ -151,10 +153,7 @@ final class CatchUpRoundsTest {
   void neighborThatReceivesNothingIsIgnoredAfterAMinute() {
     RowObserver rows = splitAndWrite(3, 100);
     sites.heal();
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(new LinkFault((_, to) -> to.site() == 1, RowChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.CATCH_UP_ROWS, (_, to) -> to.site() == 1);
     sites.runSeconds(55);
     sites.update(sourceSite, "late", Update.builder().set("note", NOTE));
     assertThat(rows.isAdmitted()).isFalse();

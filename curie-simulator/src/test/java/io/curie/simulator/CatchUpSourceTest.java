@@ -3,11 +3,9 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage;
-import io.curie.multiraft.GroupMessage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Update;
-import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,9 +62,9 @@ final class CatchUpSourceTest {
   @ValueSource(ints = {1, 2, 3})
   void anotherSiteReplacesASourceWhoseEpochsHaveStopped(int seed) {
     int sourceSite = startTransfer(seed);
-    loseMessages(sourceSite, RowChunk.class);
+    loseMessages(sourceSite, Traffic.CATCH_UP_ROWS);
     sites.runSeconds(3);
-    loseMessages(sourceSite, CoordinatorMessage.class);
+    loseMessages(sourceSite, Traffic.COORDINATION);
     sites.runSeconds(20);
     assertThat(sites.scan(0)).hasSize(KEY_COUNT);
     assertThat(catchUpIds).hasSize(1);
@@ -78,7 +76,7 @@ final class CatchUpSourceTest {
     writeInSplit(1);
     sites.runSeconds(60);
     sites.heal();
-    loseMessages(stoppedSite, CoordinatorMessage.class);
+    loseMessages(stoppedSite, Traffic.COORDINATION);
     sites.runSeconds(25);
     assertThat(sites.scan(0)).hasSize(KEY_COUNT);
   }
@@ -87,7 +85,7 @@ final class CatchUpSourceTest {
   void sourceReleasesThePinOfAReceiverWhoseEpochsHaveStopped() {
     int sourceSite = startTransfer(1);
     var source = new SiteOperator(sites, sourceSite);
-    loseMessages(0, CoordinatorMessage.class);
+    loseMessages(0, Traffic.COORDINATION);
     sites.runSeconds(170);
     assertThat(source.getStatus("peers", 0, "sending_catch_up").asBoolean()).isTrue();
     sites.runSeconds(20);
@@ -115,7 +113,7 @@ final class CatchUpSourceTest {
     rows.awaitRows(1);
     sites.heal();
     sites.cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 3);
-    loseMessages(1, CoordinatorMessage.class);
+    loseMessages(1, Traffic.COORDINATION);
     rows.awaitAdmission();
 
     assertThat(sites.get(0, "case-0")).isNotNull();
@@ -139,9 +137,7 @@ final class CatchUpSourceTest {
     sites
         .cluster
         .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, _) -> from.site() == 1 && from.node() == 0, RowChunk.class, 1, 0, 0, 0));
+        .drop(Traffic.CATCH_UP_ROWS, (from, _) -> from.site() == 1 && from.node() == 0);
     new RowObserver(sites, 0).awaitRows(1);
     sites.runSeconds(1);
     sites.heal();
@@ -179,12 +175,7 @@ final class CatchUpSourceTest {
     assertThat(sites.cluster.getEvents().runUntil(hasNewLeader::get, Duration.ofSeconds(5)))
         .isTrue();
     Runnable resumeCommits =
-        sites
-            .cluster
-            .getNetwork()
-            .addFault(
-                new SimulatedNetwork.LinkFault(
-                    (_, to) -> to.site() == 0, GroupMessage.class, 1, 0, 0, 0));
+        sites.cluster.getNetwork().drop(Traffic.RAFT, (_, to) -> to.site() == 0);
     sites.runSeconds(0.28);
     resumeCommits.run();
     sites.runSeconds(15);
@@ -192,12 +183,8 @@ final class CatchUpSourceTest {
     assertThat(sites.get(0, key)).isEqualTo(sites.get(2, key));
   }
 
-  private void loseMessages(int site, Class<? extends Message> type) {
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault((from, _) -> from.site() == site, type, 1, 0, 0, 0));
+  private void loseMessages(int site, Traffic traffic) {
+    sites.cluster.getNetwork().drop(traffic, (from, _) -> from.site() == site);
   }
 
   private void writeInSplit(int seed) {

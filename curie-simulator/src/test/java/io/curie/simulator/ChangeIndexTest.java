@@ -2,13 +2,11 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,7 +56,7 @@ final class ChangeIndexTest {
 
     sites.heal();
     rows.awaitRows(100);
-    sites.cluster.getNetwork().addFault(new LinkFault((_, _) -> true, RowChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.CATCH_UP_ROWS, (_, _) -> true);
     sites.runSeconds(1);
     Value catchUp = readStatus(0).get("peers").asList().getFirst().asMap().get("catch_up");
     assertThat(catchUp.asMap().get("full_sync_count")).isEqualTo(Value.from(4));

@@ -2,16 +2,12 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.PeerUpdate;
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.runtime.Tuning;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -166,10 +162,7 @@ final class ConnectedSitesTest {
     startSites(1, 3, 64 << 10);
     writeInSplit(2);
     sites.heal();
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(new LinkFault((_, to) -> to.site() == 1, RowChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.CATCH_UP_ROWS, (_, to) -> to.site() == 1);
     sites.runSeconds(30);
 
     Value stall = new SiteOperator(sites, 0).getStatus("peers", 1, "stall");
@@ -229,20 +222,11 @@ final class ConnectedSitesTest {
     SimulatedNetwork network = sites.cluster.getNetwork();
     startLoad(1, Duration.ofMillis(100));
     Runnable endDelay =
-        network.addFault(
-            new LinkFault(
-                (from, to) -> from.site() == 2 && to.site() == 0, StreamMessage.class, 1, 0, 0, 0));
+        network.drop(Traffic.STREAMS, (from, to) -> from.site() == 2 && to.site() == 0);
     var rows = new RowObserver(sites, 0);
     sites.runSeconds(5);
     Runnable endStall =
-        network.addFault(
-            new LinkFault(
-                (from, to) -> from.site() == 1 && to.site() == 0,
-                StreamMessage.Batch.class,
-                1,
-                0,
-                0,
-                0));
+        network.drop(Traffic.STREAM_DELTAS, (from, to) -> from.site() == 1 && to.site() == 0);
     endDelay.run();
     sites.runSeconds(1.5);
     endStall.run();
@@ -269,10 +253,7 @@ final class ConnectedSitesTest {
     sites.runSeconds(10);
     connect((from, to) -> Math.abs(from - to) == 1);
     sites.runSeconds(30);
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(new LinkFault((_, to) -> to.site() == 2, StreamMessage.Batch.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.STREAM_DELTAS, (_, to) -> to.site() == 2);
     sites.runSeconds(1);
 
     long lagMillis = measureLagMillis(0, 1);
@@ -314,12 +295,8 @@ final class ConnectedSitesTest {
     rows.awaitRows(KEY_COUNT / 2);
     BiPredicate<Address, Address> isLate =
         (from, to) -> from.site() == 2 && to.site() == 1 && rows.keys.size() >= KEY_COUNT - 2;
-    sites.cluster.getNetwork().addFault(new LinkFault(isLate, PeerUpdate.class, 1, 0, 0, 0));
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new LinkFault((from, _) -> from.site() == 2, StreamMessage.Batch.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.PEER_UPDATES, isLate);
+    sites.cluster.getNetwork().drop(Traffic.STREAM_DELTAS, (from, _) -> from.site() == 2);
     for (int index = 0; index < LATER_KEY_COUNT; index++) {
       sites.update(2, "later-" + index, Update.builder().set("note", "x".repeat(2100)));
     }

@@ -2,8 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.api.ControlMessage;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
@@ -91,12 +89,7 @@ final class CoordinationTest {
   @Test
   void deltasThatCannotBeAdmittedStartNoEpochs() {
     startSites(1, 2, Tuning.DEFAULT);
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, to) -> from.site() != to.site(), ControlMessage.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.CONTROL, (from, to) -> from.site() != to.site());
     sites.runSeconds(2);
     operators.get(0).increment("case-0", "staged");
     sites.runSeconds(5);
@@ -144,12 +137,7 @@ final class CoordinationTest {
     sites.heal();
     // Without streams, the coordinators alone must find the rollback.
     Runnable restoreStreams =
-        sites
-            .cluster
-            .getNetwork()
-            .addFault(
-                new SimulatedNetwork.LinkFault(
-                    (_, _) -> dropsStreams, StreamMessage.class, 1, 0, 0, 0));
+        sites.cluster.getNetwork().drop(Traffic.STREAMS, (_, _) -> dropsStreams);
     operators.get(0).waitUntil(site -> site.getStatus("state").equals(Value.of("rolled_back")));
     operators
         .get(1)

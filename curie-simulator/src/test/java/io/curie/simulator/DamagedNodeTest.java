@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.Schema.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -29,13 +28,7 @@ final class DamagedNodeTest {
     operator.getNode(1).runOnShard(shard -> shard.markDamaged(/* hasInconsistentIndex= */ false));
     sites.runSeconds(5);
     sites.update(0, "second", Update.builder().set("status", "open"));
-    Runnable passEntries =
-        sites
-            .cluster
-            .getNetwork()
-            .addFault(
-                new SimulatedNetwork.LinkFault(
-                    (_, to) -> to.node() == 2, GroupMessage.class, 1, 0, 0, 0));
+    Runnable passEntries = sites.cluster.getNetwork().drop(Traffic.RAFT, (_, to) -> to.node() == 2);
 
     operator.getNode(2).start();
 

@@ -21,9 +21,7 @@ final class DelayedHistoryTest extends HistoryScenario {
       write(0, "other-" + index % 40, null, Update.builder().set("name", "x".repeat(200) + index));
     }
     sites.heal();
-    Runnable endLoss =
-        network.addFault(
-            new SimulatedNetwork.LinkFault((_, _) -> true, HistoryMessage.Items.class, 1, 0, 0, 0));
+    Runnable endLoss = network.drop(Traffic.RECORD_HISTORY_ITEMS, (_, _) -> true);
     List<Runnable> deliveries = new ArrayList<>();
     Runnable removeObserver =
         network.addObserver(

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
-import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
-import io.curie.multiraft.GroupMessage;
 import io.curie.runtime.Message;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,18 +28,10 @@ final class DeposedCoordinatorTest {
                 .getEvents()
                 .runUntil(() -> termIdsByEpoch.size() == 2, Duration.ofSeconds(3)))
         .isTrue();
-    network.addFault(new LinkFault((_, to) -> to.node() == nodeId, ShardReport.class, 1, 0, 0, 0));
+    network.drop(Traffic.SHARD_REPORTS, (_, to) -> to.node() == nodeId);
     sites.runSeconds(0.2);
-    network.addFault(
-        new LinkFault(
-            (from, to) -> from.node() == nodeId || to.node() == nodeId,
-            GroupMessage.class,
-            1,
-            0,
-            0,
-            0));
-    network.addFault(
-        new LinkFault((from, _) -> from.node() == nodeId, Announcement.class, 1, 0, 0, 0));
+    network.drop(Traffic.RAFT, (from, to) -> from.node() == nodeId || to.node() == nodeId);
+    network.drop(Traffic.EPOCH_ANNOUNCEMENTS, (from, _) -> from.node() == nodeId);
     sites.runSeconds(3);
 
     assertThat(Set.copyOf(termIdsByEpoch.values())).hasSize(2).allMatch(ids -> ids.size() == 1);

@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
@@ -131,7 +130,7 @@ final class DiskReserveTest {
         .addObserver(
             (from, _, message) ->
                 isAnnounced.compareAndSet(
-                    false, from.site() == 0 && message instanceof Announcement));
+                    false, from.site() == 0 && Traffic.EPOCH_ANNOUNCEMENTS.includes(message)));
     assertThat(sites.cluster.getEvents().runUntil(isAnnounced::get, Duration.ofSeconds(1)))
         .isTrue();
     return nodes.get(coordinatorId == 1 ? 2 : 1);

@@ -3,9 +3,7 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
-import io.curie.control.register.RegisterMessage.RegisterRequest;
 import io.curie.crdt.VersionVector;
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -41,7 +39,12 @@ final class EpochGrantTest {
         .getNetwork()
         .addFault(
             new LinkFault(
-                (from, _) -> from.node() != 0, RegisterRequest.class, 0, 0, 1, 40_000_000));
+                (from, _) -> from.node() != 0,
+                Traffic.EPOCH_REGISTER_REQUESTS,
+                0,
+                0,
+                1,
+                40_000_000));
 
     OpenLoopLoad load = new OpenLoopLoad(cluster).sendRequests(2000, Duration.ofSeconds(2));
 
@@ -83,9 +86,7 @@ final class EpochGrantTest {
     startCluster(seed, ClusterSettings.of(1, 3, 2, 2, Tuning.DEFAULT));
     cluster
         .getNetwork()
-        .addFault(
-            new LinkFault(
-                (_, to) -> to.shard() == 1 && to.node() != 1, Announcement.class, 1, 0, 0, 0));
+        .drop(Traffic.EPOCH_ANNOUNCEMENTS, (_, to) -> to.shard() == 1 && to.node() != 1);
     sites.runSeconds(1.1 + 0.3 * seed);
     cluster
         .getEvents()
@@ -103,16 +104,7 @@ final class EpochGrantTest {
     startCluster(seed, 1, 2);
     startWriteChain(listKeys(1), getNode(0));
     sites.runSeconds(0.5);
-    cluster
-        .getNetwork()
-        .addFault(
-            new LinkFault(
-                (from, to) -> (from.node() == 1) != (to.node() == 1),
-                GroupMessage.class,
-                1,
-                0,
-                0,
-                0));
+    cluster.getNetwork().drop(Traffic.RAFT, (from, to) -> (from.node() == 1) != (to.node() == 1));
     long lastConfirmedEpoch = announcedEpoch;
 
     // Less than an election timeout, and more than two epochs.
@@ -132,16 +124,7 @@ final class EpochGrantTest {
             .mapToObj(sites::findKey)
             .toList();
     Runnable repair =
-        cluster
-            .getNetwork()
-            .addFault(
-                new LinkFault(
-                    (from, _) -> from.site() == 0 && from.shard() == 1,
-                    GroupMessage.class,
-                    1,
-                    0,
-                    0,
-                    0));
+        cluster.getNetwork().drop(Traffic.RAFT, (from, _) -> from.site() == 0 && from.shard() == 1);
     startWriteChain(keys, getNode(1));
     sites.runSeconds(1);
     long lastEpoch = announcedEpoch;
@@ -179,7 +162,7 @@ final class EpochGrantTest {
         .addFault(
             new LinkFault(
                 (from, _) -> from.node() == 2,
-                RequestMessage.Call.class,
+                Traffic.CALL_REQUESTS,
                 0,
                 0,
                 0.5,

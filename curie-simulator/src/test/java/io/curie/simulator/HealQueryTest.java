@@ -15,7 +15,6 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.Arrays;
@@ -229,8 +228,7 @@ final class HealQueryTest {
                     && (chunk.end().isEnd() || chunk.end().rowCount() > 20);
           }
         });
-    network.addFault(
-        new LinkFault((_, to) -> to.site() == 0 && dropsChunk, RowChunk.class, 1, 0, 0, 0));
+    network.drop(Traffic.CATCH_UP_ROWS, (_, to) -> to.site() == 0 && dropsChunk);
     sites.runSeconds(8);
     assertThat(listRows(StoreTable.STAGING)).as("prepared records").isNotEmpty();
   }

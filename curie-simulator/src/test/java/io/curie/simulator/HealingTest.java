@@ -2,16 +2,13 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.PeerUpdate;
 import io.curie.partition.catchup.CatchUpMessage;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -139,11 +136,7 @@ final class HealingTest {
         new Tuning(
             32 << 20, 32 << 20, 16, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
     var sites = new ScriptedCluster(7, 2, tuning);
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new LinkFault((from, _) -> from.site() == 0, StreamMessage.Batch.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.STREAM_DELTAS, (from, _) -> from.site() == 0);
     for (int index = 0; index < KEY_COUNT; index++) {
       sites.update(0, "case-" + index, Update.builder().set("note", "x".repeat(200)));
     }
@@ -158,11 +151,7 @@ final class HealingTest {
     var sites = new ScriptedCluster(8, 3, ScriptedCluster.SMALL_BOUNDS);
     editOnBothSides(sites, 0, 2, 0, 1);
     sites.heal();
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new LinkFault((_, to) -> to.site() == 1, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.CATCH_UP_ROWS, (_, to) -> to.site() == 1);
 
     verifyVisibilityOfSite0InSite1(sites, 30);
     sites.heal();
@@ -176,15 +165,12 @@ final class HealingTest {
     SimulatedNetwork network = sites.cluster.getNetwork();
     editOnBothSides(sites, 0, 2, 0, 1);
     sites.heal();
-    network.addFault(
-        new LinkFault((_, to) -> to.site() == 1, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    network.drop(Traffic.CATCH_UP_ROWS, (_, to) -> to.site() == 1);
     sites.runSeconds(10);
     var site = new SiteOperator(sites, 0);
     site.getNode(site.getStatus("coordinator").asLong()).kill();
     Runnable reconnect =
-        network.addFault(
-            new LinkFault(
-                (from, to) -> from.site() == 1 && to.site() == 0, PeerUpdate.class, 1, 0, 0, 0));
+        network.drop(Traffic.PEER_UPDATES, (from, to) -> from.site() == 1 && to.site() == 0);
     sites.runSeconds(1.5);
     reconnect.run();
     sites.runSeconds(2);
@@ -235,7 +221,7 @@ final class HealingTest {
     int writeCount = clients.stopClients();
 
     sites.heal();
-    network.addFault(new LinkFault((_, _) -> true, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    network.drop(Traffic.CATCH_UP_ROWS, (_, _) -> true);
     queuedSends.forEach(Runnable::run);
     Runnable reconnect = network.cut((from, to) -> from.site() == 2 && to.site() == 0);
     sites.runSeconds(0.5);
@@ -259,9 +245,7 @@ final class HealingTest {
     for (int index = 0; index < 2 * KEY_COUNT; index++) {
       if (index == KEY_COUNT) {
         sites.runSeconds(2);
-        network.addFault(
-            new LinkFault(
-                (from, to) -> from.site() * to.site() == 2, PeerUpdate.class, 1, 0, 0, 0));
+        network.drop(Traffic.PEER_UPDATES, (from, to) -> from.site() * to.site() == 2);
       }
       sites.update(1 + index % 2, "case-" + index, Update.builder().set("status", "open"));
     }

@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.partition.history.HistoryMessage;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
@@ -32,10 +31,7 @@ abstract class HistoryScenario {
   }
 
   Runnable dropHistoryMessages() {
-    return sites
-        .cluster
-        .getNetwork()
-        .addFault(new SimulatedNetwork.LinkFault((_, _) -> true, HistoryMessage.class, 1, 0, 0, 0));
+    return sites.cluster.getNetwork().drop(Traffic.RECORD_HISTORIES, (_, _) -> true);
   }
 
   void writeDuringSplit(String key, int writeCount) {

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.Row;
-import io.curie.partition.history.HistoryMessage;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.HistoryPage;
@@ -560,12 +558,7 @@ final class HistoryScenarioTest extends HistoryScenario {
     }
     sites.runSeconds(5);
     sites.heal();
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (_, _) -> true, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.CATCH_UP_ROWS, (_, _) -> true);
     sites.runSeconds(5);
     sites.cluster.getNodes(2).forEach(SimulatedNode::crash);
 
@@ -651,14 +644,7 @@ final class HistoryScenarioTest extends HistoryScenario {
     sites
         .cluster
         .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, to) -> from.site() == 0 && to.site() == 2,
-                HistoryMessage.class,
-                1,
-                0,
-                0,
-                0));
+        .drop(Traffic.RECORD_HISTORIES, (from, to) -> from.site() == 0 && to.site() == 2);
     assertThat(awaitHistory(1, "hot")).hasSize(151);
 
     sites.cluster.wipeSite(0);

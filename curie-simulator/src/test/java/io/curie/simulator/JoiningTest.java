@@ -2,7 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -23,9 +22,7 @@ final class JoiningTest {
     Runnable restoreReplies =
         cluster
             .getNetwork()
-            .addFault(
-                new SimulatedNetwork.LinkFault(
-                    (_, to) -> to.node() == 1 || to.node() == 2, LayoutReply.class, 1, 0, 0, 0));
+            .drop(Traffic.LAYOUT_REPLIES, (_, to) -> to.node() == 1 || to.node() == 2);
     SimulatedNode extraNode = cluster.createNode(0);
     cluster.getNodes(0).forEach(SimulatedNode::start);
     cluster.getEvents().runFor(Duration.ofSeconds(2));

@@ -3,11 +3,8 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.AdminArguments;
-import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.multiraft.GroupMessage;
-import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -73,11 +70,7 @@ final class LargeAdmissionTest {
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     nodes.forEach(node -> node.setSyncNanos(20_000_000));
     Runnable resumeEpochs =
-        sites
-            .cluster
-            .getNetwork()
-            .addFault(
-                new LinkFault((from, _) -> from.site() == 1, CoordinatorMessage.class, 1, 0, 0, 0));
+        sites.cluster.getNetwork().drop(Traffic.COORDINATION, (from, _) -> from.site() == 1);
     for (int index = 0; index < 100; index++) {
       sites.update(1, "case-" + index, Update.builder().set("note", "x".repeat(10_000)));
     }
@@ -85,8 +78,7 @@ final class LargeAdmissionTest {
     sites
         .cluster
         .getNetwork()
-        .addFault(
-            new LinkFault((from, _) -> from.site() == 0, GroupMessage.class, 0, 0, 1, 100_000_000));
+        .addFault(new LinkFault((from, _) -> from.site() == 0, Traffic.RAFT, 0, 0, 1, 100_000_000));
     resumeEpochs.run();
     List<Store> stores = nodes.stream().flatMap(node -> node.getStores().stream()).toList();
     var key = RecordKey.of(Schema.TABLE, "case-10");
@@ -198,10 +190,8 @@ final class LargeAdmissionTest {
 
   private static void stageOversizedEpoch(ScriptedCluster sites, String keyPrefix) {
     SimulatedNetwork network = sites.cluster.getNetwork();
-    network.addFault(new LinkFault((_, _) -> true, CatchUpMessage.class, 1, 0, 0, 0));
-    Runnable resumeEpochs =
-        network.addFault(
-            new LinkFault((from, _) -> from.site() == 1, CoordinatorMessage.class, 1, 0, 0, 0));
+    network.drop(Traffic.CATCH_UPS, (_, _) -> true);
+    Runnable resumeEpochs = network.drop(Traffic.COORDINATION, (from, _) -> from.site() == 1);
     for (int index = 0; index < 100; index++) {
       sites.update(1, keyPrefix + index, Update.builder().set("note", "x".repeat(10_000)));
     }

@@ -2,8 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.CoordinatorMessage.Announcement;
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
@@ -36,12 +34,7 @@ final class MembershipTest {
   void statusIsDegradedUntilAWipedNodeIsRefilled() {
     var sites = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
     var site = new SiteOperator(sites, 0);
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (_, _) -> true, GroupMessage.SnapshotChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.STATE_TRANSFER_CHUNKS, (_, _) -> true);
     site.getNode(1).wipe();
     site.getNode(1).start();
     sites.runSeconds(5);
@@ -82,12 +75,7 @@ final class MembershipTest {
   @Test
   void statusIsDegradedWhileADeadDrainedNodeHasReplicas() {
     startOneSite(4);
-    sites
-        .cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (_, _) -> true, GroupMessage.SnapshotChunk.class, 1, 0, 0, 0));
+    sites.cluster.getNetwork().drop(Traffic.STATE_TRANSFER_CHUNKS, (_, _) -> true);
     operator.getNode(3).crash();
     operator.execute("node.drain", Map.of("id", 3));
     sites.runSeconds(5);
@@ -215,7 +203,8 @@ final class MembershipTest {
         .getNetwork()
         .addObserver(
             (from, _, message) -> {
-              if (message instanceof Announcement && coordinatorIds.getLast() != from.node()) {
+              if (Traffic.EPOCH_ANNOUNCEMENTS.includes(message)
+                  && coordinatorIds.getLast() != from.node()) {
                 coordinatorIds.add(from.node());
               }
             });

@@ -4,7 +4,6 @@ import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
@@ -364,7 +363,8 @@ final class MovedKeyTest {
         .cluster
         .getNetwork()
         .addObserver(
-            (_, _, message) -> hasCatchUp.compareAndSet(false, message instanceof RowChunk));
+            (_, _, message) ->
+                hasCatchUp.compareAndSet(false, Traffic.CATCH_UP_ROWS.includes(message)));
     return hasCatchUp;
   }
 

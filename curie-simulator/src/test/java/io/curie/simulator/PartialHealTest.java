@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
-import io.curie.shard.RelayMessage;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -67,9 +65,7 @@ final class PartialHealTest {
     sites
         .cluster
         .getNetwork()
-        .addFault(
-            new LinkFault(
-                (from, to) -> from.site() == 1 && to.site() == 0, RelayMessage.class, 1, 0, 0, 0));
+        .drop(Traffic.RELAYED, (from, to) -> from.site() == 1 && to.site() == 0);
     sites.runSeconds(15);
 
     assertThat(sites.get(0, "case-0")).isNotNull();

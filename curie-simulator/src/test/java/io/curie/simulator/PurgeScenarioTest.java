@@ -4,7 +4,6 @@ import static io.curie.simulator.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
@@ -38,14 +37,7 @@ final class PurgeScenarioTest {
     script
         .cluster
         .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, to) -> leader.hasAddress(from) != leader.hasAddress(to),
-                GroupMessage.class,
-                1,
-                0,
-                0,
-                0));
+        .drop(Traffic.RAFT, (from, to) -> leader.hasAddress(from) != leader.hasAddress(to));
     script.runSeconds(0.1);
     script.cluster.getNetwork().cut((from, to) -> leader.hasAddress(from) != leader.hasAddress(to));
     script.runSeconds(10);

@@ -2,7 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -43,7 +42,7 @@ final class QueryFreshnessTest {
         .addFault(
             new LinkFault(
                 (_, to) -> to.site() == 0 && to.node() == 1,
-                Announcement.class,
+                Traffic.EPOCH_ANNOUNCEMENTS,
                 0,
                 0,
                 1,

@@ -2,7 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -139,9 +138,7 @@ final class RemoteRestrictionTest {
       script
           .cluster
           .getNetwork()
-          .addFault(
-              new SimulatedNetwork.LinkFault(
-                  (_, to) -> gateway.hasAddress(to), Announcement.class, 1, 0, 0, 0));
+          .drop(Traffic.EPOCH_ANNOUNCEMENTS, (_, to) -> gateway.hasAddress(to));
       awaitRecord(script.cluster.getNodes(1).get((node + 1) % 3), table);
       script.runSeconds(0.2);
 
@@ -177,9 +174,7 @@ final class RemoteRestrictionTest {
       script
           .cluster
           .getNetwork()
-          .addFault(
-              new SimulatedNetwork.LinkFault(
-                  (_, to) -> to.site() == 1 && to.node() == 5, Announcement.class, 1, 0, 0, 0));
+          .drop(Traffic.EPOCH_ANNOUNCEMENTS, (_, to) -> to.site() == 1 && to.node() == 5);
       for (int attempt = 0;
           !(script.call(1, new Request.Get(table, "case", null)) instanceof Response.Found);
           attempt++) {

@@ -9,7 +9,6 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
-import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -106,7 +105,7 @@ final class RetriedWriteTest {
         .addFault(
             new SimulatedNetwork.LinkFault(
                 (from, _) -> gateway.hasAddress(from),
-                RequestMessage.Call.class,
+                Traffic.CALL_REQUESTS,
                 0,
                 0,
                 1,

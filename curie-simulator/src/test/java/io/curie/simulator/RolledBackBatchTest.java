@@ -13,7 +13,6 @@ import io.curie.protocol.RevertJob;
 import io.curie.protocol.RevertPage;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.shard.rpc.RequestMessage;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -457,12 +456,7 @@ final class RolledBackBatchTest extends RejoinTestBase {
     runBatch(2);
     script.getLeader(2, script.keys.getFirst()).submit(script.createIncrements(null), _ -> {});
     script.runUntilPrepared(2);
-    Runnable passVotes =
-        cluster
-            .getNetwork()
-            .addFault(
-                new SimulatedNetwork.LinkFault(
-                    (_, _) -> true, RequestMessage.Reply.class, 1, 0, 0, 0));
+    Runnable passVotes = cluster.getNetwork().drop(Traffic.CALL_REPLIES, (_, _) -> true);
     sites.runSeconds(0.02);
     passVotes.run();
     cluster.restoreSite(2, cluster.copySite(2));

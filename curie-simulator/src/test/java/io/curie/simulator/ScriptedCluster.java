@@ -14,7 +14,6 @@ import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
-import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -67,7 +66,7 @@ final class ScriptedCluster {
         .getNetwork()
         .addFault(
             new SimulatedNetwork.LinkFault(
-                (_, _) -> true, Message.class, probability, probability, probability, 160_000_000));
+                (_, _) -> true, Traffic.ALL, probability, probability, probability, 160_000_000));
   }
 
   void heal() {

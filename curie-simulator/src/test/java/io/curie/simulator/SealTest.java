@@ -2,16 +2,12 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.multiraft.GroupMessage;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.runtime.Address;
 import io.curie.runtime.Tuning;
-import io.curie.shard.rpc.RequestMessage;
-import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -29,9 +25,9 @@ final class SealTest {
     BiPredicate<Address, Address> leaderLinks =
         (from, to) -> leader.hasAddress(from) != leader.hasAddress(to);
     SimulatedNetwork network = cluster.getNetwork();
-    network.addFault(new LinkFault(leaderLinks, GroupMessage.class, 1, 0, 0, 0));
-    network.addFault(new LinkFault(leaderLinks, RequestMessage.class, 1, 0, 0, 0));
-    network.addFault(new LinkFault(leaderLinks.negate(), StreamMessage.class, 1, 0, 0, 0));
+    network.drop(Traffic.RAFT, leaderLinks);
+    network.drop(Traffic.CALLS, leaderLinks);
+    network.drop(Traffic.STREAMS, leaderLinks.negate());
     cluster.getEvents().runFor(Duration.ofMillis(700));
 
     Update update = Update.builder().set("status", "open").build();

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A fixed set of random simulations. {@code -DseedCount=N} runs more. */
+@Execution(ExecutionMode.CONCURRENT)
 final class SimulationTest {
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 20));

@@ -2,9 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.control.api.ControlMessage;
-import io.curie.multiraft.GroupMessage;
-import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -556,43 +553,23 @@ final class SiteRecoveryTest {
   /** Stalls the catch-up of site 0, but not in the partition of the key {@code counted}. */
   private void dropRows() {
     SimulatedNode leader = findLeader(0, "counted");
-    cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (_, to) -> !leader.hasAddress(to), CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    cluster.getNetwork().drop(Traffic.CATCH_UP_ROWS, (_, to) -> !leader.hasAddress(to));
   }
 
   private void dropRaftMessages(BiPredicate<Address, Address> filter) {
-    cluster
-        .getNetwork()
-        .addFault(new SimulatedNetwork.LinkFault(filter, GroupMessage.class, 1, 0, 0, 0));
+    cluster.getNetwork().drop(Traffic.RAFT, filter);
   }
 
   private void dropStreams(SimulatedNode node) {
     cluster
         .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, to) -> node.hasAddress(from) || node.hasAddress(to),
-                StreamMessage.class,
-                1,
-                0,
-                0,
-                0));
+        .drop(Traffic.STREAMS, (from, to) -> node.hasAddress(from) || node.hasAddress(to));
   }
 
   private void dropControlMessages(int site) {
     cluster
         .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, to) -> from.site() == site && to.site() != site,
-                ControlMessage.class,
-                1,
-                0,
-                0,
-                0));
+        .drop(Traffic.CONTROL, (from, to) -> from.site() == site && to.site() != site);
   }
 
   private SimulatedNode findLeader(int site, String key) {

@@ -3,12 +3,9 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.catchup.CatchUpMessage.RowRequest;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
@@ -17,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replication from site 0 to site 1 that is slow or stalled. */
@@ -70,7 +68,7 @@ final class SlowLinkTest {
         .addFault(
             new LinkFault(
                 (from, to) -> from.site() != to.site(),
-                StreamMessage.Status.class,
+                Traffic.STREAM_STATUSES,
                 0,
                 1,
                 0,
@@ -93,7 +91,7 @@ final class SlowLinkTest {
     Runnable removeObserver =
         network.addObserver(
             (from, to, message) -> {
-              if (from.site() == 1 && to.site() == 0 && message instanceof StreamMessage.Status) {
+              if (from.site() == 1 && to.site() == 0 && Traffic.STREAM_STATUSES.includes(message)) {
                 statusSenders.add(() -> network.send(from, to, message));
               }
             });
@@ -105,7 +103,7 @@ final class SlowLinkTest {
 
     sites.heal();
     // Streams resume only after the coordinators have reconnected.
-    loseMessages(StreamMessage.Status.class, 1);
+    loseMessages(Traffic.STREAM_STATUSES, 1);
     sites.runSeconds(1);
     sites.heal();
     statusSenders.getLast().run();
@@ -121,7 +119,7 @@ final class SlowLinkTest {
     sites.cluster.getNetwork().limitBandwidth(1);
     writeKeys(1, 200_000);
     sites.runSeconds(0.2);
-    loseMessages(StreamMessage.Status.class, 1);
+    loseMessages(Traffic.STREAM_STATUSES, 1);
     sites.runSeconds(1);
     sites.heal();
 
@@ -155,9 +153,7 @@ final class SlowLinkTest {
     sites
         .cluster
         .getNetwork()
-        .addFault(
-            new LinkFault(
-                (from, to) -> from.site() == 0 && to.site() == 1, Batch.class, 1, 0, 0, 0));
+        .drop(Traffic.STREAM_DELTAS, (from, to) -> from.site() == 0 && to.site() == 1);
     writeKeys(1, 50_000);
     sites.runSeconds(8);
     sites.heal();
@@ -167,7 +163,7 @@ final class SlowLinkTest {
         .addFault(
             new LinkFault(
                 (from, to) -> from.site() == 0 && to.site() == 1,
-                isOneWay ? Batch.class : Message.class,
+                isOneWay ? Traffic.STREAM_DELTAS : Traffic.ALL,
                 1,
                 0,
                 0,
@@ -209,12 +205,12 @@ final class SlowLinkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {RowChunk.class, RowRequest.class})
-  void lostChunksAndAcknowledgmentsDoNotBlockTheWindow(Class<? extends Message> type) {
+  @EnumSource(names = {"CATCH_UP_ROWS", "CATCH_UP_ROW_REQUESTS"})
+  void lostChunksAndAcknowledgmentsDoNotBlockTheWindow(Traffic traffic) {
     startSites(48, SMALL_BACKLOG);
     writeInSplit(60, 100_000);
     sites.heal();
-    loseMessages(type, 0.5);
+    loseMessages(traffic, 0.5);
     new RowObserver(sites, 1).awaitAdmission();
     for (int index = 0; index < 60; index++) {
       assertThat(sites.get(1, "case-" + index)).isNotNull();
@@ -228,7 +224,7 @@ final class SlowLinkTest {
     var rows = new RowObserver(sites, 1);
     sites.heal();
     rows.awaitRows(1);
-    loseMessages(RowRequest.class, 1);
+    loseMessages(Traffic.CATCH_UP_ROW_REQUESTS, 1);
     sites.runSeconds(0.5);
     SimulatedNode receiver = sites.cluster.getNodes(1).get(1);
     receiver.kill();
@@ -240,7 +236,7 @@ final class SlowLinkTest {
   @Test
   void statusNamesAStalledStream() {
     startSites(3, Tuning.DEFAULT);
-    loseMessages(Batch.class, 1);
+    loseMessages(Traffic.STREAM_DELTAS, 1);
     verifyStall("stream");
   }
 
@@ -249,7 +245,7 @@ final class SlowLinkTest {
     startSites(3, SMALL_BACKLOG);
     writeInSplit(10, 100_000);
     sites.heal();
-    loseMessages(RowChunk.class, 1);
+    loseMessages(Traffic.CATCH_UP_ROWS, 1);
     verifyStall("catch_up");
   }
 
@@ -284,8 +280,11 @@ final class SlowLinkTest {
             });
   }
 
-  private void loseMessages(Class<? extends Message> type, double probability) {
-    sites.cluster.getNetwork().addFault(new LinkFault((_, _) -> true, type, probability, 0, 0, 0));
+  private void loseMessages(Traffic traffic, double probability) {
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(new LinkFault((_, _) -> true, traffic, probability, 0, 0, 0));
   }
 
   private void writeInSplit(int keyCount, int valueBytes) {

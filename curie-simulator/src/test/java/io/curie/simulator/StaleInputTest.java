@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
-import io.curie.control.layout.LayoutMessage;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.control.layout.ReplicaReconciler;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
-import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -194,8 +192,8 @@ final class StaleInputTest {
     startSites(2, 3, 1);
     List<Runnable> delayed =
         recordMessages(
-            message -> message instanceof GroupMessage || message instanceof AdminRequest);
-    List<Runnable> offers = recordMessages(GroupMessage.SnapshotOffer.class::isInstance);
+            message -> Traffic.RAFT.includes(message) || message instanceof AdminRequest);
+    List<Runnable> offers = recordMessages(Traffic.STATE_TRANSFER_OFFERS::includes);
     operator.getNode(1).wipe();
     operator.getNode(1).start();
     membership.addNode(0, () -> {});
@@ -207,7 +205,7 @@ final class StaleInputTest {
     sites.awaitQuiescence();
 
     previous.forEach(Runnable::run);
-    List<Runnable> replies = recordMessages(GroupMessage.SnapshotReply.class::isInstance);
+    List<Runnable> replies = recordMessages(Traffic.STATE_TRANSFER_REPLIES::includes);
     sites.runSeconds(1);
 
     assertThat(replies).isEmpty();
@@ -289,9 +287,7 @@ final class StaleInputTest {
   }
 
   private void dropBatches(SimulatedNode receiver) {
-    network.addFault(
-        new SimulatedNetwork.LinkFault(
-            (_, to) -> receiver.hasAddress(to), StreamMessage.Batch.class, 1, 0, 0, 0));
+    network.drop(Traffic.STREAM_DELTAS, (_, to) -> receiver.hasAddress(to));
   }
 
   private void startSites(int siteCount, int nodeCount, int shardCount) {
@@ -321,9 +317,7 @@ final class StaleInputTest {
 
   /** Returns the action that ends the loss. */
   private Runnable dropLayouts(Address receiver) {
-    return network.addFault(
-        new SimulatedNetwork.LinkFault(
-            (_, to) -> to.equals(receiver), LayoutMessage.class, 1, 0, 0, 0));
+    return network.drop(Traffic.LAYOUTS, (_, to) -> to.equals(receiver));
   }
 
   private List<Runnable> recordMessages(Predicate<Message> filter) {

@@ -2,7 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -93,8 +92,7 @@ final class UnknownPeerTest {
               }
               for (Object variant : listVariants("", source)) {
                 // An append from a second leader of one term breaks an invariant of Raft.
-                if (!(message instanceof GroupMessage)
-                    || ((Address) variant).node() != UNKNOWN_ID) {
+                if (!Traffic.RAFT.includes(message) || ((Address) variant).node() != UNKNOWN_ID) {
                   receiver.receive((Address) variant, 0, bytes);
                 }
               }
