@@ -108,6 +108,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [term-history-log](term-history-log.md) | Former index terms are an append-only log, which only old cursors sort |
 | | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
+| | [postgresql-import](postgresql-import.md) | Formats of their own for PostgreSQL's output, and no URL as a path |
 | | [request-context](request-context.md) | A token's restriction is an argument, not the type of a callback |
 | | [python-client](python-client.md) | A client in the standard library, without a permanent thread |
 | | [parallel-feed](parallel-feed.md) | Segments, retention, shared waits, and cursors that move between sites |

@@ -2,10 +2,12 @@ package io.curie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.curie.server.PathConverter;
 import io.curie.server.ServerCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -90,6 +92,7 @@ public final class Main {
         // A key may start with @.
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Path.class, new PathConverter())
         .setExecutionExceptionHandler(ExitCodes::reportFailure)
         .setExecutionStrategy(Main::executeCommand)
         .execute(arguments);

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class Target {
       paramLabel = "FILE",
       defaultValue = "${env:CURIE_CA_FILE}",
       description = "Certificate of the cluster's authority (default: CURIE_CA_FILE).")
-  private @Nullable String caFile;
+  private @Nullable Path caFile;
 
   @Option(
       names = "--timeout",
@@ -84,7 +85,7 @@ final class Target {
       ClusterFile cluster = ClusterFile.read(directory);
       return new ClusterFile(
           token == null ? cluster.token() : token.strip(),
-          caFile == null ? cluster.caCertificate() : caFile,
+          caFile == null ? cluster.caCertificate() : caFile.toString(),
           cluster.sites());
     }
     if (getUrls().isEmpty()) {
@@ -93,7 +94,7 @@ final class Target {
     if (token == null) {
       throw new IllegalArgumentException("--url needs --token-file or " + TOKEN_VARIABLE);
     }
-    return new ClusterFile(token.strip(), caFile, List.of());
+    return new ClusterFile(token.strip(), Objects.toString(caFile, null), List.of());
   }
 
   /** Returns a client for each site of the directory by name, or for each of the given URLs. */

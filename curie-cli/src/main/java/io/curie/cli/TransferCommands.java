@@ -44,8 +44,9 @@ final class TransferCommands {
 
     @Option(
         names = "--format",
-        paramLabel = "csv|jsonl",
-        description = "The file's format (default: by its extension).")
+        paramLabel = "FORMAT",
+        description =
+            "csv or jsonl (default: by the extension). An import also reads PostgreSQL's COPY, as postgresql-csv or postgresql-text.")
     @Nullable Format format;
 
     abstract void transfer(CurieClient client, Format fileFormat, Progress progress)
@@ -72,7 +73,8 @@ final class TransferCommands {
       description = "Write the rows of a CSV or JSON Lines file to a table.",
       footer = {
         "%nA TYPE is string (the default in CSV), number, number(.), number(,), boolean, date,"
-            + " date(PATTERN), set, set(SEPARATOR), counter or json.",
+            + " date(PATTERN), set, set(SEPARATOR), counter or json."
+            + " In PostgreSQL's formats, an array is a set, set(TYPE), array or array(TYPE).",
         "Repeat an interrupted command to resume it.",
         "Example: curie import cases cases.csv --key case_id -t age=number -t 'onset=date(d/M/yyyy)'"
       })
@@ -264,6 +266,9 @@ final class TransferCommands {
 
     @Override
     void transfer(CurieClient client, Format fileFormat, Progress progress) throws IOException {
+      if (fileFormat.isPostgresql()) {
+        throw new IllegalArgumentException("an export's --format must be csv or jsonl");
+      }
       if (!isPipe() && Files.exists(file) && !Files.isRegularFile(file)) {
         throw new IllegalArgumentException(file + " is not a regular file; use - for a pipe");
       }

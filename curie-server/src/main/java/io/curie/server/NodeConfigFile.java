@@ -55,7 +55,8 @@ final class NodeConfigFile {
     return new NodeConfig(
         readSiteIndex(section, cluster),
         section.readSection("node", NodeConfigFile::readNode),
-        section.readString("data_directory", directory::resolve),
+        section.readString(
+            "data_directory", text -> directory.resolve(PathConverter.parsePath(text))),
         cluster,
         section.has("admin_token_sha256")
             ? HexFormat.of().formatHex(read256Bits(section, "admin_token_sha256"))

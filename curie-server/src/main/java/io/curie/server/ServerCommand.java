@@ -42,6 +42,7 @@ public final class ServerCommand implements Callable<Integer> {
         new CommandLine(new ServerCommand())
             .setCommandName("curie server")
             .setExpandAtFiles(false)
+            .registerConverter(Path.class, new PathConverter())
             .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
             .execute(arguments));
   }

@@ -49,6 +49,7 @@ final class ColumnRules {
   private record Declaration(String name, ColumnType type) {}
 
   private final ColumnOptions options;
+  private final Format format;
   private final Map<String, Declaration> declarations = new HashMap<>();
   private final Map<String, FieldPath> renamedPaths = new HashMap<>();
   private final Set<String> skippedNames = new HashSet<>();
@@ -57,7 +58,8 @@ final class ColumnRules {
   private final Map<String, Set<String>> markersBySpelling = new HashMap<>();
   private final Map<String, String> optionsByName = new LinkedHashMap<>();
 
-  ColumnRules(ColumnOptions options) {
+  ColumnRules(ColumnOptions options, Format format) {
+    this.format = format;
     this.options = options;
     options.keyNames().forEach(name -> registerName("--key", name));
     for (String declaration : options.typeDeclarations()) {
@@ -66,7 +68,9 @@ final class ColumnRules {
       if (type == null) {
         throw new IllegalArgumentException(
             "--type is %s, but must be NAME=TYPE with one of the types %s"
-                .formatted(declaration, ColumnType.NAMES));
+                .formatted(
+                    declaration,
+                    format.isPostgresql() ? ColumnType.POSTGRESQL_NAMES : ColumnType.NAMES));
       }
       if (declarations.put(registerName("--type", parts[0]), new Declaration(parts[0], type))
           != null) {
@@ -138,7 +142,9 @@ final class ColumnRules {
   }
 
   private @Nullable ColumnType findType(String declaration) {
-    return ColumnType.find(declaration, options.firstYear());
+    return format.isPostgresql()
+        ? ColumnType.findForPostgresql(declaration, options.firstYear())
+        : ColumnType.find(declaration, options.firstYear());
   }
 
   /** Returns the rule for the column {@code name}. Options may also use its new name. */

@@ -20,6 +20,9 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
       "string, number, number(.), number(,), boolean, date, date(PATTERN), set, set(SEPARATOR),"
           + " counter, json";
 
+  static final String POSTGRESQL_NAMES =
+      "string, number, boolean, date, date(PATTERN), counter, json, set, set(TYPE), array, array(TYPE)";
+
   /** Ends the error for a cell that may be a marker such as {@code NA}. */
   static final String MISSING_HINT = "; name a marker for no value with --missing";
 
@@ -46,6 +49,44 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
           create(name, TypedValue.Type.COUNTER, new NumberParser(name, argument)::parse);
       default -> null;
     };
+  }
+
+  /**
+   * Like {@link #find}, for a cell that PostgreSQL has printed. Its decimal mark is a point, and
+   * the argument of a set or array is the type of the elements.
+   */
+  static @Nullable ColumnType findForPostgresql(String declaration, @Nullable Integer firstYear) {
+    Matcher matcher = DECLARATION.matcher(declaration.strip());
+    if (!matcher.matches()) {
+      return null;
+    }
+    String name = matcher.group(1).toLowerCase(Locale.ROOT);
+    String argument = matcher.group(2);
+    if (!name.equals("set") && !name.equals("array")) {
+      boolean isNumeric = name.equals("number") || name.equals("counter");
+      return find(isNumeric && argument == null ? name + "(.)" : declaration, firstYear);
+    }
+    ColumnType elementType = argument == null ? STRING : findForPostgresql(argument, firstYear);
+    if (elementType == null || List.of("set", "array", "counter").contains(elementType.name())) {
+      return null;
+    }
+    Function<String, Value> parser =
+        text ->
+            PostgresqlArray.parseArray(
+                text, element -> elementType.parser().apply(element).value());
+    return name.equals("array")
+        ? createPlain(name, parser)
+        : create(name, TypedValue.Type.SET, parser.andThen(ColumnType::checkSetElements));
+  }
+
+  private static Value checkSetElements(Value array) {
+    for (Value element : array.asList()) {
+      if (element instanceof Value.NullValue || element instanceof Value.ArrayValue) {
+        throw CurieException.invalidRequest(
+            "the array has a NULL or a further dimension; declare the type array instead of set");
+      }
+    }
+    return array;
   }
 
   /** Returns the name of the type that can hold {@code value} in a cell. */
@@ -118,6 +159,10 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
   private static Value parseSet(String text, @Nullable String separator) {
     if (text.startsWith("[")) {
       return RecordJson.parseValue(text);
+    }
+    if ((separator == null || separator.equals(",")) && PostgresqlArray.isArray(text)) {
+      throw CurieException.invalidRequest(
+          "this may be a PostgreSQL array; import the original file with --format postgresql-csv, or declare set(|) if the braces belong to one element");
     }
     if (separator == null && (text.contains(",") || text.contains(";"))) {
       throw CurieException.invalidRequest(

@@ -7,6 +7,8 @@ import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.FieldPaths;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +171,46 @@ final class CsvHeader {
             ? columnsByPath.containsKey(path)
             : FieldPaths.startsWithAny(path, columnsByPath.keySet());
     return hasColumn ? Absence.EMPTY : Absence.UNMENTIONED;
+  }
+
+  /** Returns null if {@code text} is a marker of a missing value. */
+  @Nullable TypedValue parseCell(Column column, String text) {
+    try {
+      return column.missingMarkers().contains(text) ? null : column.type().parser().apply(text);
+    } catch (CurieException e) {
+      throw createCellError(column.index(), e.getMessage());
+    }
+  }
+
+  /** Returns the key of the row whose values {@code cellParser} returns. */
+  String parseKey(Function<Column, @Nullable TypedValue> cellParser) {
+    List<Value> parts = new ArrayList<>();
+    for (Column column : keyColumns) {
+      TypedValue part = cellParser.apply(column);
+      if (part == null) {
+        throw createCellError(column.index(), "the key is empty; fill it in, or remove the row");
+      }
+      parts.add(part.value());
+    }
+    return parts.size() == 1 ? parts.getFirst().asString() : ColumnRules.joinKeyParts(parts);
+  }
+
+  CurieException createCellError(int index, String message) {
+    return CurieException.invalidRequest("column " + titles.get(index) + ": " + message);
+  }
+
+  /** The added cells come first, because a rejected row may have too many or too few cells. */
+  List<String> addError(List<String> cells, @Nullable String generatedKey, String error) {
+    List<String> result = new ArrayList<>(cells);
+    int errorIndex = getReservedIndex(RowReader.ERROR_NAME);
+    if (errorIndex >= 0 && errorIndex < result.size()) {
+      result.remove(errorIndex);
+    }
+    if (generatedKey != null && getReservedIndex(ColumnRules.GENERATED_KEY_NAME) < 0) {
+      result.addFirst(generatedKey);
+    }
+    result.addFirst(error);
+    return result;
   }
 
   private boolean isReserved(String name) {

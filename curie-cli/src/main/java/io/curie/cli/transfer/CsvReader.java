@@ -220,29 +220,15 @@ final class CsvReader implements RowReader {
   @Override
   public String formatRejectsHeader() {
     String keyTitle = header.getKeyColumns().isEmpty() ? ColumnRules.GENERATED_KEY_NAME : null;
-    return CsvText.formatRow(addError(header.getTitles(), keyTitle, ERROR_NAME));
+    return CsvText.formatRow(header.addError(header.getTitles(), keyTitle, ERROR_NAME));
   }
 
   @Override
   public String formatRejectedRow(Row row, String error) {
-    List<String> cells = addError(row.source(), row.generatedKey(), error);
+    List<String> cells = header.addError(row.source(), row.generatedKey(), error);
     KeyedContent record = row.record();
     ExportBase base = record == null || record.isResaved() ? null : record.base();
     return CsvText.formatRow(cells, base != null ? cells.lastIndexOf(base.format()) : -1);
-  }
-
-  /** The added cells come first, because a rejected row may have too many or too few cells. */
-  private List<String> addError(List<String> cells, @Nullable String generatedKey, String error) {
-    List<String> result = new ArrayList<>(cells);
-    int errorIndex = header.getReservedIndex(ERROR_NAME);
-    if (errorIndex >= 0 && errorIndex < result.size()) {
-      result.remove(errorIndex);
-    }
-    if (generatedKey != null && header.getReservedIndex(ColumnRules.GENERATED_KEY_NAME) < 0) {
-      result.addFirst(generatedKey);
-    }
-    result.addFirst(error);
-    return result;
   }
 
   private @Nullable SplitRow splitRow() throws IOException {

@@ -9,8 +9,6 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.FieldPaths;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
-import io.curie.protocol.Value;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,6 @@ final class CsvRowParser {
   private static final String SHIFT_ERROR =
       "quote values that contain the separator, or remove the last separators";
   private static final String NON_RECORD_ERROR = "this looks like a row of ";
-  private static final String EMPTY_KEY_ERROR = "the key is empty; fill it in, or remove the row";
   private static final String STRAY_QUOTE_ERROR = "a stray quote may have joined several rows";
   private static final String FOOTER_ERROR = "this row may be a record or the footer";
   private static final String TRUNCATION_ERROR = "the pipe ended without a line end";
@@ -106,7 +103,7 @@ final class CsvRowParser {
               .formatted(STRAY_QUOTE_ERROR, RowReader.ERROR_NAME));
     }
     if (summaryKind != null) {
-      throw createCellError(header.getLabelIndex(), describeNonRecord(summaryKind.content));
+      throw header.createCellError(header.getLabelIndex(), describeNonRecord(summaryKind.content));
     }
     // A file of rejected rows lacks the rows that showed what this one is.
     if (getReservedCell(RowReader.ERROR_NAME, cells).contains(NON_RECORD_ERROR) && !isExport) {
@@ -121,7 +118,8 @@ final class CsvRowParser {
     if (generatedKey != null && generatedKey.isEmpty()) {
       throw CurieException.invalidRequest(RowReader.UNSAVED_KEY_ERROR);
     }
-    String key = generatedKey == null ? parseKey(cells) : generatedKey;
+    String key =
+        generatedKey == null ? header.parseKey(column -> parseCell(column, cells)) : generatedKey;
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
     for (Column column : header.getFieldColumns()) {
       TypedValue value = parseCell(column, cells);
@@ -187,19 +185,6 @@ final class CsvRowParser {
         : rules.generateKey(rowNumber);
   }
 
-  private String parseKey(List<String> cells) {
-    List<Column> keyColumns = header.getKeyColumns();
-    List<Value> parts = new ArrayList<>();
-    for (Column column : keyColumns) {
-      TypedValue part = parseCell(column, cells);
-      if (part == null) {
-        throw createCellError(column.index(), EMPTY_KEY_ERROR);
-      }
-      parts.add(part.value());
-    }
-    return parts.size() == 1 ? parts.getFirst().asString() : ColumnRules.joinKeyParts(parts);
-  }
-
   /** A record can have units too, but then next to their numbers or among other values. */
   private static boolean isRowOfUnits(List<String> cells) {
     List<String> texts =
@@ -250,13 +235,20 @@ final class CsvRowParser {
         header.getReservedIndex(ExportBase.NAME) >= 0
             && getReservedCell(ExportBase.NAME, cells).isEmpty();
     String text = isExport && !isAddedRow ? cell : CsvText.stripPadding(cell);
-    try {
-      return text.isEmpty() || column.missingMarkers().contains(text)
-          ? null
-          : column.type().parser().apply(text);
-    } catch (CurieException e) {
-      throw createCellError(column.index(), e.getMessage());
+    if (text.equals("\\N")
+        && !column.missingMarkers().contains(text)
+        && mayHaveEscapedNulls(cells)) {
+      throw header.createCellError(
+          column.index(),
+          "\\N may be a database's NULL; import PostgreSQL's output with --format postgresql-text, set --missing '\\N', or if it is a text, empty the row's %s in the file of rejected rows"
+              .formatted(RowReader.ERROR_NAME));
     }
+    return text.isEmpty() ? null : header.parseCell(column, text);
+  }
+
+  private boolean mayHaveEscapedNulls(List<String> cells) {
+    return header.mayHaveNonRecords()
+        || (!isExport && !getReservedCell(RowReader.ERROR_NAME, cells).isEmpty());
   }
 
   private Map<FieldPath, List<TypedValue>> parseUnconvertedFields(List<String> cells) {
@@ -376,7 +368,7 @@ final class CsvRowParser {
               });
       return extraMapper.mapFields(original, _ -> {});
     } catch (CurieException e) {
-      throw createCellError(header.getReservedIndex(CsvHeader.EXTRA_NAME), e.getMessage());
+      throw header.createCellError(header.getReservedIndex(CsvHeader.EXTRA_NAME), e.getMessage());
     }
   }
 
@@ -387,7 +379,7 @@ final class CsvRowParser {
     if (inColumn == null
         ? wasEmptied(path, values) && !RecordContent.isHidden(fields, path)
         : !inColumn.getFirst().equals(values.getFirst())) {
-      throw createCellError(
+      throw header.createCellError(
           header.getReservedIndex(CsvHeader.EXTRA_NAME),
           "its value of "
               + path
@@ -399,10 +391,5 @@ final class CsvRowParser {
   private boolean wasEmptied(FieldPath path, List<TypedValue> values) {
     Column column = header.findColumn(path);
     return column != null && !CsvLayout.formatCell(values, column.type().name()).isEmpty();
-  }
-
-  private CurieException createCellError(int index, String message) {
-    return CurieException.invalidRequest(
-        "column " + header.getTitles().get(index) + ": " + message);
   }
 }

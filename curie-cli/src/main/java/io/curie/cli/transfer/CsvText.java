@@ -41,12 +41,13 @@ final class CsvText {
     var row = new StringJoiner(",", "", "\r\n");
     for (int index = 0; index < cells.size(); index++) {
       String cell = cells.get(index);
-      row.add(
-          cell.isEmpty() || index == unquotedIndex
-              ? cell
-              : "\"" + escape(cell).replace("\"", "\"\"") + "\"");
+      row.add(cell.isEmpty() || index == unquotedIndex ? cell : quoteCell(cell));
     }
     return row.toString();
+  }
+
+  static String quoteCell(String cell) {
+    return "\"" + escape(cell).replace("\"", "\"\"") + "\"";
   }
 
   static String unescape(String cell) {

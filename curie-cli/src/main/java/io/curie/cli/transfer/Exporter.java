@@ -280,6 +280,8 @@ public final class Exporter {
             text.add(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, base);
+                  case POSTGRESQL_CSV, POSTGRESQL_TEXT ->
+                      throw new IllegalStateException("no export has the format " + format);
                   case JSONL -> RecordJson.format(data.key(), content, base) + "\n";
                 });
           }

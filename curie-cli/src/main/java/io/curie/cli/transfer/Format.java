@@ -5,7 +5,13 @@ import java.util.Locale;
 /** A file format. */
 public enum Format {
   CSV,
-  JSONL;
+  JSONL,
+
+  /** The output of PostgreSQL's {@code COPY} with {@code FORMAT csv}. Only imports use it. */
+  POSTGRESQL_CSV,
+
+  /** The output of PostgreSQL's {@code COPY} in its default format. Only imports use it. */
+  POSTGRESQL_TEXT;
 
   /** Returns the format that the extension of {@code fileName} implies. */
   public static Format fromFileName(String fileName) {
@@ -21,7 +27,18 @@ public enum Format {
     };
   }
 
+  public boolean isPostgresql() {
+    return this == POSTGRESQL_CSV || this == POSTGRESQL_TEXT;
+  }
+
+  /** Returns the extension of a file of rejected rows. */
   public String getExtension() {
-    return name().toLowerCase(Locale.ROOT);
+    return this == JSONL ? "jsonl" : "csv";
+  }
+
+  /** The option {@code --format} accepts this text, and checkpoints store it. */
+  @Override
+  public String toString() {
+    return isPostgresql() ? name().toLowerCase(Locale.ROOT).replace('_', '-') : name();
   }
 }

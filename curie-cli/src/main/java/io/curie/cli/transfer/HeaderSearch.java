@@ -80,7 +80,7 @@ final class HeaderSearch {
     return findHeader(input, rules, separators, declaredNumber, declaredNumber);
   }
 
-  private static void skipLines(TextInput input, int lineCount) throws IOException {
+  static void skipLines(TextInput input, int lineCount) throws IOException {
     for (int number = 1; number <= lineCount; number++) {
       String text = input.getReader().readLine();
       if (text == null) {

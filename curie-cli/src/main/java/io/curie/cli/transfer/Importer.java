@@ -157,11 +157,13 @@ public final class Importer {
   }
 
   private RowReader createReader(TextInput input, Consumer<String> remarks) throws IOException {
-    var rules = new ColumnRules(options.columns());
+    var rules = new ColumnRules(options.columns(), options.format());
     RowReader reader =
         switch (options.format()) {
           case CSV -> new CsvReader(input, rules, remarks);
           case JSONL -> new JsonLinesReader(input, rules);
+          case POSTGRESQL_CSV, POSTGRESQL_TEXT ->
+              new PostgresqlReader(input, options.format(), rules, remarks);
         };
     Path file = paths.input();
     if (file != null && file.toString().endsWith(".rejected." + options.format().getExtension())) {

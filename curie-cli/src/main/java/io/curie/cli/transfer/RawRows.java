@@ -40,11 +40,17 @@ final class RawRows extends Reader {
     // A cell has two quotes and a separator, and each of its characters may be a doubled quote.
     int maxLength = record.stream().mapToInt(cell -> 2 * cell.length() + 3).sum();
     String row = text.substring(start, Math.min(text.length(), start + maxLength));
+    discardTextBefore(record);
+    return row;
+  }
+
+  /** Replaces {@link #takeText} for a reader that needs no text. */
+  void discardTextBefore(CSVRecord record) {
+    int start = (int) (record.getCharacterPosition() - startPosition);
     if (start > MAX_STALE_CHAR_COUNT) {
       text.delete(0, start);
       startPosition += start;
     }
-    return row;
   }
 
   @Override

@@ -445,7 +445,7 @@ final class EditedCellsTest {
   private static Row parseFile(String text) {
     try {
       var input = new TextInput(new ByteArrayInputStream(text.getBytes(UTF_8)), UTF_8);
-      return new CsvReader(input, new ColumnRules(ColumnOptions.DEFAULT), _ -> {})
+      return new CsvReader(input, new ColumnRules(ColumnOptions.DEFAULT, Format.CSV), _ -> {})
           .readRow(0)
           .parse();
     } catch (IOException e) {

@@ -633,7 +633,8 @@ final class RowReaderTest {
                         .orElse(null),
                     Integer.parseInt(Iterables.getFirst(values.get("--skip-footer"), "0")),
                     values.containsKey("--single-header"),
-                    Iterables.getFirst(values.get("--separator"), null))));
+                    Iterables.getFirst(values.get("--separator"), null))),
+            Format.CSV);
     var input = new TextInput(new ByteArrayInputStream(bytes), UTF_8);
     RowReader reader =
         format == Format.CSV

@@ -483,8 +483,7 @@ public final class Gateway {
     private final @Nullable CallAudit callAudit;
     private Credential credential;
 
-    /** The response that replaces {@link Caller#TOKEN_INVALIDATED}. */
-    private Failure tokenRefusal = UNAUTHENTICATED;
+    private Failure tokenRefusal = UNAUTHENTICATED; // Replaces Caller.TOKEN_INVALIDATED.
 
     /** Each operation of a bulk may ask for a check, but equal groups give the same result. */
     private List<Credential> checkedGroups = List.of();
