@@ -15,6 +15,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [concurrent-objects](concurrent-objects.md) | Concurrent objects and mixed types are conflicts, and are never blended |
 | | [safe-writes](safe-writes.md) | Writes that need a context, forms and discards |
 | | [tombstones](tombstones.md) | Every delete leaves a tombstone, which is pruned with the record's floors |
+| | [regional-survivors](regional-survivors.md) | A restricted edit records its access, for the case of a concurrent delete |
 | Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |
 | | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |
 | | [read-barriers](read-barriers.md) | Linearizable reads without leases |

@@ -24,6 +24,7 @@ final class ChangeFrontier {
       if (lastChange.isPresent()) {
         changes = changes.with(dot.actor(), lastChange.getAsLong());
       } else if (!floor.isRemoval()
+          && !floor.isAccess()
           && (floor.isTombstone()
               ? Existence.needsTombstones(record.openReader())
               : ConditionalFloors.isEffective(floor, entries))) {

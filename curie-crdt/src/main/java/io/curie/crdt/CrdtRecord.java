@@ -303,7 +303,8 @@ public final class CrdtRecord {
           recorded, this, context, firstDot, timestampMillis, restartSequence, sequences, null);
     }
     if (mutation instanceof Mutation.Revert revert) {
-      return RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis);
+      return AccessEntries.removeOutdated(
+          this, RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis));
     }
     if (mutation instanceof Mutation.Restricted restricted) {
       Mutation write = restricted.mutation();
@@ -316,13 +317,15 @@ public final class CrdtRecord {
                   evaluateAll(write, read, firstDot, timestampMillis, restartSequence, sequences));
     }
     if (mutation instanceof Mutation.Import row) {
-      return new ImportEvaluator(
-              this, row, context, firstDot, timestampMillis, restartSequence, sequences)
-          .listDeltas();
+      return AccessEntries.removeOutdated(
+          this,
+          new ImportEvaluator(
+                  this, row, context, firstDot, timestampMillis, restartSequence, sequences)
+              .listDeltas());
     }
     Delta delta =
         evaluate(mutation, context, firstDot, timestampMillis, restartSequence, sequences);
-    return delta.isEmpty() ? List.of() : List.of(delta);
+    return delta.isEmpty() ? List.of() : AccessEntries.removeOutdated(this, List.of(delta));
   }
 
   /**

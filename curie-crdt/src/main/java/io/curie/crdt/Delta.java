@@ -7,8 +7,10 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
@@ -111,6 +113,43 @@ public final class Delta {
   /** Returns a delta of the same write with other prefixes and entries. */
   Delta replaceContent(List<byte[]> clearedPrefixes, List<Entry> newEntries) {
     return create(stamp, clearedDots, clearedPrefixes, newEntries, List.copyOf(sparedIds));
+  }
+
+  /**
+   * Returns this delta of a write to {@code before}, which then also removes the {@link
+   * AccessEntries} {@code removed} and adds {@code added}. It spares what else their dots cover.
+   */
+  Delta extendWithAccess(CrdtRecord before, List<Entry> removed, @Nullable Entry added) {
+    VersionVector dots = clearedDots;
+    for (Entry access : removed) {
+      dots = dots.including(access.getDot());
+    }
+    List<byte[]> oldPrefixes = listClearedPrefixes();
+    Set<EntryId> spared = new LinkedHashSet<>(sparedIds);
+    List<Entry> kept = new ArrayList<>();
+    for (byte[] prefix : dots.equals(clearedDots) ? List.<byte[]>of() : oldPrefixes) {
+      kept.addAll(before.openReader().listWithOrphans(prefix));
+      kept.addAll(before.getSuppressedEntries().list(prefix));
+    }
+    kept.removeIf(entry -> clearsEntry(entry) || (entry.isFloor() && !entry.isTombstone()));
+    List<byte[]> newPrefixes = new ArrayList<>(oldPrefixes);
+    if (!removed.isEmpty()) {
+      boolean wasCleared =
+          oldPrefixes.stream().anyMatch(prefix -> EntryKey.startsWith(EntryKey.ACCESS_KEY, prefix));
+      kept.addAll(wasCleared ? List.of() : AccessEntries.listEntries(before));
+      newPrefixes.add(EntryKey.ACCESS_KEY);
+    }
+    for (Entry entry : kept) {
+      if (entry.getDot().isCoveredBy(dots)) {
+        spared.add(EntryId.of(entry));
+      }
+    }
+    removed.forEach(access -> spared.remove(EntryId.of(access)));
+    List<Entry> newEntries = listEntries();
+    if (added != null) {
+      newEntries.add(added);
+    }
+    return create(stamp, dots, EntryKey.sortPrefixes(newPrefixes), newEntries, List.copyOf(spared));
   }
 
   /** Decodes {@code bytes}, which the delta retains. */

@@ -166,6 +166,10 @@ final class DeltaBuilder {
     if (!clearsTombstones && !prefixes.isEmpty() && prefixes.getFirst().length == 0) {
       Existence.listTombstones(reader).forEach(tombstone -> ids.add(EntryId.of(tombstone)));
     }
+    if (isDelete) {
+      Entries.filter(AccessEntries.listEntries(record), access -> !isObserved(access))
+          .forEach(access -> ids.add(EntryId.of(access)));
+    }
     if (rules.isLegacy() || (!hasSkippedEntries && suppressed.isEmpty())) {
       return ids;
     }

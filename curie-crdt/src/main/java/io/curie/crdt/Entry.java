@@ -64,13 +64,20 @@ record Entry(
     return pathLength == 0 || isFloor() || isResolution() ? 0 : getLength();
   }
 
-  /** See {@link Existence}. The {@link RemovalEntries} count as tombstones that mark no record. */
+  /**
+   * See {@link Existence}. The {@link RemovalEntries} and {@link AccessEntries} count as tombstones
+   * that mark no record.
+   */
   boolean isTombstone() {
     return pathLength == 0 && isFloor();
   }
 
   boolean isRemoval() {
     return getKind() == EntryKey.REMOVAL;
+  }
+
+  boolean isAccess() {
+    return getKind() == EntryKey.ACCESS;
   }
 
   boolean isResolution() {
@@ -85,7 +92,7 @@ record Entry(
   boolean isFloor() {
     return getKind() == EntryKey.COUNTER
         ? bytes[offset + keyLength - 1] == EntryKey.FLOOR
-        : getKind() == EntryKey.TOMBSTONE || isRemoval();
+        : getKind() == EntryKey.TOMBSTONE || isRemoval() || isAccess();
   }
 
   /** Returns whether this is a tombstone, or a floor whose total is not {@code previous}. */

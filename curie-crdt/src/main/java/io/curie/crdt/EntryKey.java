@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import java.util.List;
  *
  * <pre>
  * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER | RESOLUTION)
- *      | ERASURE | TOMBSTONE | HISTORY | REMOVAL
+ *      | ERASURE | TOMBSTONE | HISTORY | REMOVAL | ACCESS
  * path = (CHILD varint(length) name)*
  * </pre>
  *
@@ -39,6 +40,9 @@ final class EntryKey {
   /** See {@link RemovalEntries}. */
   static final int REMOVAL = 9;
 
+  /** See {@link AccessEntries}. */
+  static final int ACCESS = 10;
+
   static final int TOTAL = 0;
   static final int FLOOR = 1;
 
@@ -50,6 +54,7 @@ final class EntryKey {
   static final byte[] ERASURE_KEY = {ERASURE};
   static final byte[] TOMBSTONE_KEY = {TOMBSTONE};
   static final byte[] REMOVAL_KEY = {REMOVAL};
+  static final byte[] ACCESS_KEY = {ACCESS};
 
   private EntryKey() {}
 
@@ -173,7 +178,7 @@ final class EntryKey {
   /** Returns a bit set that contains the hash of each top-level field under the key prefix. */
   static long getFieldMask(byte[] bytes, int offset, int length) {
     if (length < 2 || bytes[offset] != CHILD) {
-      return length > 0 && (bytes[offset] == MARKER || bytes[offset] == REMOVAL) ? 0 : -1;
+      return length > 0 && (bytes[offset] == MARKER || bytes[offset] >= REMOVAL) ? 0 : -1;
     }
     int hash = 0;
     int end = Math.min(offset + length, skipName(bytes, offset));
@@ -200,6 +205,10 @@ final class EntryKey {
       case COUNTER -> suffixLength > 0;
       case REGISTER, RESOLUTION -> !isRoot && suffixLength == 0;
       case ERASURE, TOMBSTONE, HISTORY, REMOVAL -> isRoot && suffixLength == 0;
+      case ACCESS -> {
+        FormatVersion.checkDecodable(FormatVersion.V6);
+        yield isRoot && suffixLength == 0;
+      }
       default -> false;
     };
   }

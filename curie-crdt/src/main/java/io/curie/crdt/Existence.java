@@ -83,7 +83,9 @@ enum Existence {
   }
 
   static boolean isFromDelete(Entry tombstone) {
-    return !tombstone.isRemoval() && !Version3Existence.isFromEdit(tombstone);
+    return !tombstone.isRemoval()
+        && !tombstone.isAccess()
+        && !Version3Existence.isFromEdit(tombstone);
   }
 
   /** Returns the tombstone of a delete. Its value is its {@link Counters#getLastSequence}. */

@@ -88,7 +88,8 @@ public final class HistoryAccess {
   private final List<List<Anchor>> anchorsByLimit = new ArrayList<>();
 
   /** One of {@link Restriction#listMembers}, with its part of {@link #anchorsByLimit}. */
-  private record Member(Restriction restriction, List<List<Anchor>> anchorsByLimit) {}
+  private record Member(
+      Restriction restriction, List<List<Anchor>> anchorsByLimit, List<Entry> accessEntries) {}
 
   /**
    * Starts at the newest write of {@code record}, or else continues with the {@link #getAnchors} of
@@ -107,8 +108,12 @@ public final class HistoryAccess {
     this.record = record;
     this.writes = writes;
     for (Restriction each : restriction.listMembers()) {
-      var member = new Member(each, new ArrayList<>());
       boolean isAllowed = new RecordAccess(each).allowsRecord(record);
+      var member =
+          new Member(
+              each,
+              new ArrayList<>(),
+              isAllowed ? AccessEntries.listSurvivingEntries(record) : List.of());
       for (Restriction.Limit limit : each.limits()) {
         List<Anchor> found = new ArrayList<>();
         if (isAllowed) {
@@ -143,7 +148,10 @@ public final class HistoryAccess {
   /** Returns whether no older write can be visible. */
   public boolean isExhausted() {
     return members.stream()
-        .allMatch(member -> member.anchorsByLimit.stream().anyMatch(List::isEmpty));
+        .allMatch(
+            member ->
+                member.accessEntries.isEmpty()
+                    && member.anchorsByLimit.stream().anyMatch(List::isEmpty));
   }
 
   /** Returns what the token may see of the next older write, or null if that is nothing. */
@@ -157,6 +165,7 @@ public final class HistoryAccess {
       boolean isProved = true;
       for (int index = 0; index < member.anchorsByLimit.size(); index++) {
         Restriction.Limit limit = member.restriction.limits().get(index);
+        addSurvivorAnchors(limit, member.anchorsByLimit.get(index), member.accessEntries, stored);
         Match match = followAnchors(limit, member.anchorsByLimit.get(index), stored, effect);
         isAllowed &= match != Match.NONE;
         isProved &= match == Match.PROVED;
@@ -184,6 +193,30 @@ public final class HistoryAccess {
     return visible.isEmpty() && !changes.isEmpty() && write.operation() == Operation.UPDATE
         ? null
         : write.toEntry(visible, siteNames);
+  }
+
+  /** The write of one of the {@code accessEntries} proves the value that a delete has removed. */
+  private static void addSurvivorAnchors(
+      Restriction.Limit limit,
+      List<Anchor> anchors,
+      List<Entry> accessEntries,
+      StoredWrite stored) {
+    for (Entry access : accessEntries) {
+      AccessEntries.MatchedField field =
+          access.getDot().equals(new Dot(stored.dot().actor(), stored.dot().sequence() - 1))
+              ? AccessEntries.getGrant(access).findMatch(LimitCache.getCompiled(limit).matcher())
+              : null;
+      if (field != null && field.source() != null) {
+        AccessEntries.Source source = field.source();
+        anchors.add(
+            new Anchor(
+                source.dot(),
+                source.valueHash(),
+                source.fieldHash(),
+                stored.write().sequences(),
+                findSalvageActor(stored)));
+      }
+    }
   }
 
   /** Moves {@code anchors} to before the write, and returns whether that meets the limit. */

@@ -7,6 +7,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldEditCodec;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.RecordImport;
 import io.curie.protocol.Requirement;
@@ -132,16 +133,24 @@ public sealed interface Mutation {
    *
    * @param isVersion4 whether format version 4 logged it, whose writes could leave their record
    *     inaccessible, and whose batches counted hidden bytes exactly
+   * @param recordsAccess whether it leaves one of the {@link AccessEntries}, which all sites must
+   *     be able to decode
    */
-  @Tag({40, 30})
-  record Restricted(Restriction restriction, Mutation mutation, boolean isVersion4)
+  @Tag({40, 30, 41})
+  @Encoded.Since(value = FormatVersion.V6, tags = 41)
+  record Restricted(
+      Restriction restriction, Mutation mutation, boolean isVersion4, boolean recordsAccess)
       implements Mutation {
     public Restricted(Restriction restriction, Mutation mutation) {
-      this(restriction, mutation, false);
+      this(restriction, mutation, false, false);
+    }
+
+    public Restricted replaceContent(Restriction newRestriction, Mutation newMutation) {
+      return new Restricted(newRestriction, newMutation, isVersion4, recordsAccess);
     }
 
     int getTag() {
-      return isVersion4 ? 30 : 40;
+      return isVersion4 ? 30 : recordsAccess ? 41 : 40;
     }
 
     void encodeFields(ByteWriter writer) {
@@ -150,7 +159,8 @@ public sealed interface Mutation {
     }
 
     static Restricted decodeFields(ByteReader reader, int tag) {
-      return new Restricted(Restriction.decode(reader), MutationCodec.decode(reader), tag == 30);
+      return new Restricted(
+          Restriction.decode(reader), MutationCodec.decode(reader), tag == 30, tag == 41);
     }
   }
 

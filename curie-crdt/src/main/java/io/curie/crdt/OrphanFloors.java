@@ -28,7 +28,7 @@ final class OrphanFloors {
     return Entries.pruneOrphanFloors(
         entries,
         floor -> {
-          if ((floor.isTombstone() && !floor.isRemoval())
+          if ((floor.isTombstone() && !floor.isRemoval() && !floor.isAccess())
               ? needsTombstones
               : isNeeded.test(floor)) {
             return false;
@@ -46,8 +46,10 @@ final class OrphanFloors {
     return floor ->
         floor.isRemoval()
             ? RemovalEntries.isEffective(floor, record)
-            : elementTombstones.contains(floor)
-                || ConditionalFloors.isEffective(floor, entries)
-                || Cancellation.isNeeded(floor, entries);
+            : floor.isAccess()
+                ? AccessEntries.isEffective(floor, record)
+                : elementTombstones.contains(floor)
+                    || ConditionalFloors.isEffective(floor, entries)
+                    || Cancellation.isNeeded(floor, entries);
   }
 }

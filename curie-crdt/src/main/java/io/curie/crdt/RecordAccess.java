@@ -49,10 +49,55 @@ public final class RecordAccess {
   private boolean meetsLimits(CrdtRecord record) {
     for (FieldMatcher matcher : matchers) {
       if (matcher.listValues(record.openReader(), record.hasConflicts()).isEmpty()) {
-        return false;
+        return record.hasOrphanFloors() && findGrant(record) != null;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the values by which {@code record} meets the limits, or null if it does not. Those of
+   * the fields that a concurrent delete has removed are from one of its {@link AccessEntries}.
+   */
+  private AccessEntries.@Nullable Grant findGrant(CrdtRecord record) {
+    for (Entry access : AccessEntries.listSurvivingEntries(record)) {
+      AccessEntries.Grant grant = findGrant(record, AccessEntries.getGrant(access));
+      if (grant != null) {
+        return grant;
+      }
+    }
+    return null;
+  }
+
+  private AccessEntries.@Nullable Grant findGrant(
+      CrdtRecord record, AccessEntries.@Nullable Grant former) {
+    List<AccessEntries.MatchedField> fields = new ArrayList<>(matchers.size());
+    for (FieldMatcher matcher : matchers) {
+      AccessEntries.MatchedField field = AccessEntries.matchField(record, matcher);
+      if (field == null && former != null && listValues(record, matcher).isEmpty()) {
+        field = former.findMatch(matcher);
+      }
+      if (field == null) {
+        return null;
+      }
+      fields.add(field);
+    }
+    return new AccessEntries.Grant(fields);
+  }
+
+  /** Returns the {@code deltas} that give {@code after}, with an access entry if they need one. */
+  private List<Delta> recordAccess(CrdtRecord before, List<Delta> deltas, CrdtRecord after) {
+    if (deltas.stream().allMatch(delta -> delta.listEntries().stream().allMatch(Entry::isFloor))) {
+      return deltas;
+    }
+    RecordAccess writer = Objects.requireNonNullElse(findAlternative(after), this);
+    AccessEntries.Grant grant = writer.findGrant(after, null);
+    if (grant == null) {
+      grant = writer.findGrant(before);
+    }
+    return grant == null || grant.fields().isEmpty()
+        ? deltas
+        : AccessEntries.addGrant(before, deltas, grant);
   }
 
   /** Returns the alternative that applies to {@code record} instead of this access, if any. */
@@ -181,7 +226,14 @@ public final class RecordAccess {
           : e;
     }
     if (!write.isVersion4()) {
-      CurieException refusal = findRefusal(before, before.applyAll(deltas));
+      CrdtRecord after = before.applyAll(deltas);
+      if (write.recordsAccess() && after.isPresent()) {
+        // The write may replace the last value that has kept an earlier entry effective.
+        boolean needsEntry = !AccessEntries.listSurvivingEntries(before).isEmpty();
+        deltas = recordAccess(before, deltas, after);
+        after = needsEntry ? before.applyAll(deltas) : after;
+      }
+      CurieException refusal = findRefusal(before, after);
       if (refusal != null) {
         throw refusal;
       }
@@ -236,7 +288,9 @@ public final class RecordAccess {
     for (FieldMatcher matcher : matchers) {
       List<byte[]> formerValues = listValues(before, matcher);
       List<byte[]> values = listValues(after, matcher);
-      if (values.isEmpty() && after.isPresent()) {
+      if (values.isEmpty()
+          && after.isPresent()
+          && (!formerValues.isEmpty() || findGrant(after) == null)) {
         throw createRefusal();
       }
       for (byte[] value : values) {
@@ -249,8 +303,7 @@ public final class RecordAccess {
   }
 
   private static List<byte[]> listValues(CrdtRecord record, FieldMatcher matcher) {
-    return FieldTerms.listConcurrent(
-        record.openReader(), matcher.field().path(), TermCodec.ALL, Integer.MAX_VALUE);
+    return AccessEntries.listTerms(record, matcher.field().path());
   }
 
   /**

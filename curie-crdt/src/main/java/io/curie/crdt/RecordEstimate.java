@@ -167,8 +167,8 @@ public final class RecordEstimate {
               edit.edits(), edit.keep(), Requirement.NONE, edit.protection(), edit.rules());
       case Mutation.Delete delete when delete.require() == Requirement.UNCHANGED ->
           new Mutation.Delete(Requirement.NONE, delete.protection(), delete.rules());
-      case Mutation.Restricted(Restriction restriction, Mutation write, boolean isVersion4) ->
-          new Mutation.Restricted(restriction, dropUnchangedCheck(write), isVersion4);
+      case Mutation.Restricted write ->
+          write.replaceContent(write.restriction(), dropUnchangedCheck(write.mutation()));
       case Mutation.Recorded recorded ->
           recorded.withMutation(dropUnchangedCheck(recorded.mutation()));
       case Mutation.Timed(long eventTimeMillis, Mutation.Edit edit) ->

@@ -14,6 +14,8 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.HistoryEntry;
+import io.curie.protocol.HistoryPage;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
@@ -55,7 +57,7 @@ final class RestrictedAccessTest {
   private static final Restriction NORTH = createRestriction("north");
   private static final Restriction CLERK = createRestriction("north", "hiv", "tests");
 
-  private final ScriptedCluster sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
+  private ScriptedCluster sites = new ScriptedCluster(1, 2, Tuning.DEFAULT);
 
   private static Restriction createRestriction(String region, String... hiddenFields) {
     return new Restriction(
@@ -88,6 +90,35 @@ final class RestrictedAccessTest {
 
   private static Request.Query createQuery(String index, Where where, byte[] cursor) {
     return new Request.Query(TABLE, index, where, Order.ASCENDING, 4, cursor, null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void editThatSurvivesADeleteStaysAccessibleToItsRegion(int laterWriteCount) {
+    // With these bounds, the larger count heals by a catch-up.
+    sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.call(0, new Request.PutTable(TABLE, false, null, 365));
+    sites.update(0, "case", createCase("north"));
+    sites.awaitConvergence();
+    sites.isolate(0);
+    sites.update(1, "case", Update.builder().set("region", "south"));
+    sites.delete(1, "case");
+    assertThat(findError(NORTH, createUpdate("case", Update.builder().set("result", "positive"))))
+        .isNull();
+    for (int index = 0; index < 2 * laterWriteCount; index++) {
+      sites.update(index % 2, "other" + index, Update.builder().set("note", "x".repeat(100)));
+    }
+    sites.heal();
+    sites.awaitQuiescence();
+
+    assertThat(getRecord(NORTH, "case").decodeBody().fields().members()).containsOnlyKeys("result");
+    assertThat(findError(createRestriction("south"), new Request.Get(TABLE, "case", null)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(((HistoryPage) call(NORTH, new ReadHistory(TABLE, "case", 10, null))).entries())
+        .map(HistoryEntry::operation)
+        .containsExactly(HistoryEntry.Operation.UPDATE, HistoryEntry.Operation.CREATE);
+    assertThat(findError(NORTH, createUpdate("case", createCase("north").keep(true)))).isNull();
+    assertThat(sites.awaitConvergence().get("case").deletedConcurrently()).isFalse();
   }
 
   @Test

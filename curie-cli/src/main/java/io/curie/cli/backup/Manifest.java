@@ -9,6 +9,7 @@ import io.curie.partition.history.HistoryGapCodec;
 import io.curie.partition.history.JobSet;
 import io.curie.partition.history.JobSetCodec;
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.FormatVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -43,7 +44,7 @@ public record Manifest(
     @Nullable List<Integer> closedActors,
     @Nullable String terms) {
   /** Version 1 has the same fields, but its readers would misread the records. */
-  static final int FORMAT_VERSION = 5;
+  static final int FORMAT_VERSION = FormatVersion.CURRENT;
 
   /**
    * The damaged incarnation.

@@ -79,8 +79,8 @@ public final class BatchWriteCodec {
     return switch (mutation) {
       case Mutation.Recorded recorded ->
           recorded.withMutation(replaceRestriction(recorded.mutation(), function));
-      case Mutation.Restricted(Restriction restriction, Mutation inner, boolean isVersion4) ->
-          new Mutation.Restricted(function.apply(restriction), inner, isVersion4);
+      case Mutation.Restricted write ->
+          write.replaceContent(function.apply(write.restriction()), write.mutation());
       default -> mutation;
     };
   }

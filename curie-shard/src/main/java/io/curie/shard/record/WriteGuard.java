@@ -7,6 +7,7 @@ import io.curie.crdt.Restriction;
 import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -71,7 +72,16 @@ final class WriteGuard {
       return mutation;
     }
     Mutation restricted =
-        restriction.isEmpty() ? mutation : new Mutation.Restricted(restriction, mutation);
+        restriction.isEmpty()
+            ? mutation
+            : new Mutation.Restricted(
+                restriction,
+                mutation,
+                /* isVersion4= */ false,
+                /* recordsAccess= */ context
+                    .getSiteClient()
+                    .environment()
+                    .isClusterAtLeast(FormatVersion.V6));
     if (mutation instanceof Mutation.Erase) {
       return restricted;
     }
