@@ -68,15 +68,8 @@ final class AccessChecker {
       History.Read read, List<String> requestedKeys, List<RecordData> records) {
     Set<String> returnedKeys = new HashSet<>();
     for (RecordData record : records) {
-      RecordBody body = record.decodeBody();
       returnedKeys.add(record.key());
-      if (!isOpen(body)
-          || body.fields().get(Schema.ADDRESS) != null
-          || body.conflicts().keySet().stream().anyMatch(READER::hidesField)) {
-        throw new Violation(
-            "access",
-            "site=%d disclosed key=%s body=%s".formatted(read.site(), record.key(), body));
-      }
+      checkDisclosure(read, record);
     }
     for (String key : requestedKeys) {
       History.SettledRead settled = history.findSettledRead(read.site(), key);
@@ -91,7 +84,18 @@ final class AccessChecker {
     }
   }
 
-  private static boolean isOpen(@Nullable RecordBody body) {
+  static void checkDisclosure(History.Read read, RecordData record) {
+    RecordBody body = record.decodeBody();
+    if (!isOpen(body)
+        || body.fields().get(Schema.ADDRESS) != null
+        || body.conflicts().keySet().stream().anyMatch(READER::hidesField)) {
+      throw new Violation(
+          "access", "site=%d disclosed key=%s body=%s".formatted(read.site(), record.key(), body));
+    }
+  }
+
+  /** Returns whether {@link #READER} may see {@code body}. */
+  static boolean isOpen(@Nullable RecordBody body) {
     return body != null
         && (OPEN.equals(body.fields().get(Schema.STATUS))
             || body.conflicts().getOrDefault(Schema.STATUS, List.of()).stream()

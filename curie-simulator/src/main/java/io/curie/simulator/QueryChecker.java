@@ -8,6 +8,8 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,8 +29,19 @@ final class QueryChecker {
   /** The size of one change in the term history, according to docs/queries.md. */
   private static final long CHANGE_BYTES = 80;
 
-  /** One value of an indexed field. */
-  private record Term(String index, FieldPath field, Value value) {
+  /** One value of an indexed field, as {@link AccessChecker#READER} sees it if restricted. */
+  private record Term(String index, FieldPath field, Value value, boolean isRestricted) {
+    Caller getCaller() {
+      return isRestricted
+          ? LocalCaller.NODE.withRestriction(AccessChecker.READER)
+          : LocalCaller.NODE;
+    }
+
+    boolean matches(History.SettledRead settled) {
+      return value.equals(settled.findField(field))
+          && (!isRestricted || AccessChecker.isOpen(settled.body()));
+    }
+
     Where toWhere() {
       return Where.equal(field.toString(), value);
     }
@@ -49,19 +62,27 @@ final class QueryChecker {
       var slowPages = new SlowPages(client);
       client.schedule(Duration.ofNanos(INDEX_DELAY_NANOS), () -> slowPages.requestPage(null));
     }
-    var pages = new QueryPages(client, drawTerm(client));
-    pages.requestPage(null);
+    startTermQuery(client);
+  }
+
+  void startTermQuery(SiteClient client) {
+    new QueryPages(client, drawTerm(client)).requestPage(null);
   }
 
   void startScanOrCount(SiteClient client) {
-    History.Read read = history.startRead(client.getSite(), null);
     if (random.nextBoolean(0.3)) {
-      requestScanPage(client, read, null, new HashSet<>());
-      return;
+      requestScanPage(client, history.startRead(client.getSite(), null), null, new HashSet<>());
+    } else {
+      startCount(client);
     }
+  }
+
+  void startCount(SiteClient client) {
+    History.Read read = history.startRead(client.getSite(), null);
     Term term = drawTerm(client);
     client.submit(
         new Request.Count(Schema.TABLE, term.index(), term.toWhere(), null),
+        term.getCaller(),
         response -> {
           if (response instanceof Response.Counts counts) {
             int min = listSettledKeys(read, term, true).size();
@@ -105,9 +126,11 @@ final class QueryChecker {
     History.SettledRead settled =
         history.findSettledRead(client.getSite(), random.chooseElement(keys));
     Value note = settled == null ? null : settled.findField(Schema.NOTE);
+    boolean isRestricted = random.nextBoolean(0.3);
     return note != null && random.nextBoolean(0.7)
-        ? new Term(Schema.NOTE_INDEX, Schema.NOTE, note)
-        : new Term(Schema.INDEX, Schema.STATUS, random.chooseElement(Schema.STATUSES));
+        ? new Term(Schema.NOTE_INDEX, Schema.NOTE, note, isRestricted)
+        : new Term(
+            Schema.INDEX, Schema.STATUS, random.chooseElement(Schema.STATUSES), isRestricted);
   }
 
   private int drawLimit() {
@@ -128,7 +151,7 @@ final class QueryChecker {
       History.SettledRead settled = history.findSettledRead(read.site(), key);
       if (settled != null
           && settled.endNanos() <= read.startNanos() - delayNanos
-          && term.value().equals(settled.findField(term.field())) == isMatch) {
+          && term.matches(settled) == isMatch) {
         settledKeys.add(key);
       }
     }
@@ -190,8 +213,9 @@ final class QueryChecker {
     final SiteClient client;
     final Term term;
     final History.Read read;
-    final Order order = random.chooseElement(List.of(Order.values()));
-    final boolean hasRecords = random.nextBoolean();
+    final Order order =
+        random.nextBoolean() ? Order.ANY : random.chooseElement(List.of(Order.values()));
+    final boolean hasRecords = random.nextBoolean(0.3);
     final List<String> hits = new ArrayList<>();
 
     QueryPages(SiteClient client, Term term) {
@@ -212,6 +236,7 @@ final class QueryChecker {
               hasRecords ? Schema.FIELDS : null);
       client.submit(
           query,
+          term.getCaller(),
           response -> {
             if (response instanceof Response.QueryPage page) {
               receivePage(page);
@@ -222,7 +247,11 @@ final class QueryChecker {
     void receivePage(Response.QueryPage page) {
       hits.addAll(page.keys());
       for (RecordData record : Objects.requireNonNullElse(page.records(), List.<RecordData>of())) {
-        history.checkRecord(read, record.key(), record);
+        if (term.isRestricted()) {
+          AccessChecker.checkDisclosure(read, record);
+        } else {
+          history.checkRecord(read, record.key(), record);
+        }
         if (!term.value().equals(record.decodeBody().fields().get(term.field()))) {
           throw createViolation(record.key(), "has a record that does not match");
         }

@@ -6,6 +6,7 @@ import io.curie.shard.gateway.Caller;
 import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to one incarnation of a site, and checks that they fail only for a reason. */
 final class SiteClient {
@@ -19,12 +20,20 @@ final class SiteClient {
   private final FaultInjector faults;
   private final int site;
   private final Incarnation incarnation;
+  private @Nullable SimulatedNode gateway;
 
   SiteClient(SimulatedCluster cluster, FaultInjector faults, int site) {
     this.cluster = cluster;
     this.faults = faults;
     this.site = site;
     incarnation = cluster.getIncarnation(site);
+  }
+
+  /**
+   * Sends the later requests to {@code node} while that accepts them, instead of to random ones.
+   */
+  void setGateway(SimulatedNode node) {
+    gateway = node;
   }
 
   int getSite() {
@@ -47,10 +56,7 @@ final class SiteClient {
     long startNanos = cluster.getEvents().getNowNanos();
     boolean hasForeignVersion = incarnation.hasForeignVersion(request);
     boolean hasForeignContext = incarnation.hasForeignContext(request);
-    cluster.submit(
-        site,
-        request,
-        caller,
+    Consumer<Response> checkingCallback =
         response -> {
           if (response instanceof Response.Failure failure) {
             checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
@@ -60,7 +66,12 @@ final class SiteClient {
           if (cluster.getIncarnation(site).equals(incarnation)) {
             callback.accept(response);
           }
-        });
+        };
+    if (gateway != null && gateway.acceptsRequests() && !gateway.isDecommissioned()) {
+      cluster.submit(gateway, request, caller, checkingCallback);
+    } else {
+      cluster.submit(site, request, caller, checkingCallback);
+    }
   }
 
   /**

@@ -117,8 +117,41 @@ final class Workload {
   /** Requests come in bursts, so that races are frequent and most epochs are cheap. */
   private void scheduleBurst() {
     if (cluster.getEvents().getNowNanos() < endNanos) {
-      startBurst(random.nextInt(cluster.getSiteCount()));
+      int site = random.nextInt(cluster.getSiteCount());
+      startBurst(site);
+      if (random.nextBoolean(0.15)) {
+        startGatewayBurst(site);
+      }
       cluster.getEvents().schedule(random.nextLong(2 * meanIntervalNanos), this::scheduleBurst);
+    }
+  }
+
+  /**
+   * Sends one node similar reads with different tokens at almost the same time, so that they can
+   * share calls, barriers and results, beside writes of the key that the gets read.
+   */
+  private void startGatewayBurst(int site) {
+    var client = new SiteClient(cluster, faults, site);
+    client.setGateway(random.chooseElement(cluster.getNodes(site)));
+    String key = drawKey();
+    long durationNanos = random.nextLogUniform(10_000, 30_000_000);
+    for (long count = random.nextLogUniform(4, 40); count > 0; count--) {
+      cluster
+          .getEvents()
+          .schedule(random.nextLong(durationNanos), () -> startSharedRead(client, key));
+    }
+  }
+
+  private void startSharedRead(SiteClient client, String key) {
+    if (!isRunning()) {
+      return;
+    }
+    switch (random.nextInt(12)) {
+      case 0, 1, 2, 3, 4 -> queries.startTermQuery(client);
+      case 5, 6 -> queries.startCount(client);
+      case 7, 8 -> startGet(client, key);
+      case 9, 10 -> new AccessChecker(history, keys).startRead(client, key, random);
+      default -> startWrite(client, key);
     }
   }
 
