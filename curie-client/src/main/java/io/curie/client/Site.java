@@ -55,6 +55,7 @@ final class Site {
    */
   private int[] unkeyedPartitions = {0};
 
+  private final HotKeyRouter hotKeys = new HotKeyRouter();
   private @Nullable QueryRotation queryRotation;
   private volatile int[] leaderNodeIds = {-1};
   private int shardCount = 1;
@@ -83,7 +84,8 @@ final class Site {
 
   /**
    * Sends {@code call} to the leader of its partition if there is one, and otherwise to the next
-   * node in turn. It uses {@code avoidedNode} only if no other node is up.
+   * node in turn. The first attempt of a hot key's get goes to a follower. It uses {@code
+   * avoidedNode} only if no other node is up.
    *
    * @return the chosen node, or null if none is up, in which case the call is not sent
    */
@@ -96,7 +98,11 @@ final class Site {
         routed instanceof Request.RecordRequest request
             ? Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length)
             : selectUnkeyedPartition(routed, /* isRetry= */ avoidedNode != null);
-    Node node = leadersByPartition[partition];
+    Node follower =
+        routed instanceof Request.Get get && avoidedNode == null
+            ? hotKeys.selectNode(get, partition)
+            : null;
+    Node node = follower != null ? follower : leadersByPartition[partition];
     if (node == null || !node.isUp() || node.equals(avoidedNode)) {
       node = chooseNode(avoidedNode);
     }
@@ -194,11 +200,13 @@ final class Site {
       refreshedAtNanos = nowNanos;
       isTopologyStale = false;
       var node = new AtomicReference<@Nullable Node>();
+      Request.GetTopology request = hotKeys.createTopologyRequest(nowNanos);
       var call =
           new Call(
-              new Request.GetTopology(),
+              request,
               nowNanos + options.requestTimeoutNanos(),
               response -> {
+                hotKeys.recordResponse(request, response);
                 handleTopology(response, nowNanos);
                 recordAvailability(node.get(), response);
               });
@@ -247,6 +255,7 @@ final class Site {
     for (int partition = 0; partition < leadersByPartition.length; partition++) {
       leadersByPartition[partition] = nodesById.get(topology.leaderNodeIds()[partition]);
     }
+    hotKeys.setTopology(topology, nodesById);
     updateLeaders();
     updateUnkeyedPartitions();
     queryRotation =

@@ -45,7 +45,12 @@ final class MockSite implements AutoCloseable {
   final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
   final AtomicInteger topologyRequestCount = new AtomicInteger();
   volatile Consumer<Exchange> handler = exchange -> exchange.respond(createWritten(1));
+  final AtomicInteger readNodeRequestCount = new AtomicInteger();
   volatile int leaderOffset;
+
+  /** Whether the nodes act like those of release 0.3. */
+  volatile boolean refusesReadNodes;
+
   volatile MockNode isolatedNode;
   volatile boolean lacksVersions;
   volatile boolean refusesVersions;
@@ -81,6 +86,11 @@ final class MockSite implements AutoCloseable {
     return nodes.get(getLeaderIndex(Partitioner.getPartition(table, key, PARTITION_COUNT)));
   }
 
+  List<MockNode> listFollowers(String table, String key) {
+    int partition = Partitioner.getPartition(table, key, PARTITION_COUNT);
+    return IntStream.of(getFollowerIndexes(partition)).mapToObj(nodes::get).toList();
+  }
+
   List<Request> getRequests() {
     return exchanges.stream().map(Exchange::request).toList();
   }
@@ -110,8 +120,21 @@ final class MockSite implements AutoCloseable {
     return nodes.get(index) == unloadedNode ? (index + 1) % nodes.size() : index;
   }
 
+  private int[] getFollowerIndexes(int partition) {
+    return IntStream.of(1, 2)
+        .map(step -> (getLeaderIndex(partition) + step) % nodes.size())
+        .toArray();
+  }
+
   private void handleExchange(Exchange exchange) {
-    if (exchange.request().unwrap() instanceof Request.GetTopology) {
+    if (exchange.request().unwrap() instanceof Request.GetTopology request) {
+      if (request.includesReadNodes()) {
+        readNodeRequestCount.incrementAndGet();
+        if (refusesReadNodes) {
+          exchange.fail(ErrorCode.INVALID_REQUEST);
+          return;
+        }
+      }
       if (refusesVersions && exchange.request() instanceof Request.After) {
         exchange.fail(ErrorCode.INVALID_REQUEST);
         return;
@@ -131,7 +154,10 @@ final class MockSite implements AutoCloseable {
               SHARD_COUNT,
               members,
               IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray(),
-              exchange.node() == isolatedNode ? SiteAvailability.NO_COORDINATOR : availability));
+              exchange.node() == isolatedNode ? SiteAvailability.NO_COORDINATOR : availability,
+              IntStream.range(0, request.includesReadNodes() ? PARTITION_COUNT : 0)
+                  .mapToObj(this::getFollowerIndexes)
+                  .toArray(int[][]::new)));
       // Probes and the site checks of new connections have negative ids.
       if (exchange.requestId() > 0) {
         topologyRequestCount.incrementAndGet();

@@ -655,9 +655,15 @@ public sealed interface Request
   /**
    * Returns {@link Topology} from the node's memory, for any valid token. Clients also use it as a
    * liveness probe, so it never waits for another node.
+   *
+   * @param includesReadNodes asks for {@link Topology#readNodeIds}; release 0.3 refuses that
    */
-  @Tag(19)
-  record GetTopology() implements Request {}
+  @Tag({19, Topology.READ_NODES_TAG})
+  record GetTopology(@Encoded.InTag boolean includesReadNodes) implements Request {
+    public GetTopology() {
+      this(/* includesReadNodes= */ false);
+    }
+  }
 
   /** An administrative operation, such as {@code status}. Only a restore has a payload. */
   @Tag({20, 70})

@@ -9,20 +9,43 @@ import java.util.List;
  *
  * @param shardCount partition {@code p} is on shard {@code p % shardCount} of its replica nodes
  * @param leaderNodeIds for each partition, the id of the presumed leader, or -1
+ * @param readNodeIds empty unless the request asked for it: for each partition, the ids of the
+ *     nodes that should share the gets of its hot keys, which may be none
  */
-@Tag(16)
+@Tag({Topology.TAG, Topology.READ_NODES_TAG})
 public record Topology(
     String site,
     int shardCount,
     List<Node> nodes,
     int[] leaderNodeIds,
-    SiteAvailability availability)
+    SiteAvailability availability,
+    int[][] readNodeIds)
     implements Response {
+  static final int TAG = 16;
+  static final int READ_NODES_TAG = 150;
+
   /** A node and the {@code host:port} of its client listener. */
   public record Node(int id, String clientEndpoint) {}
 
+  public Topology(
+      String site,
+      int shardCount,
+      List<Node> nodes,
+      int[] leaderNodeIds,
+      SiteAvailability availability) {
+    this(site, shardCount, nodes, leaderNodeIds, availability, new int[0][]);
+  }
+
+  public Topology withReadNodeIds(int[][] nodeIds) {
+    return new Topology(site, shardCount, nodes, leaderNodeIds, availability, nodeIds);
+  }
+
   public int getPartitionCount() {
     return leaderNodeIds.length;
+  }
+
+  int getTag() {
+    return readNodeIds.length == 0 ? TAG : READ_NODES_TAG;
   }
 
   void encodeFields(ByteWriter writer) {
@@ -34,9 +57,13 @@ public record Topology(
       writer.writeSignedVarLong(nodeId);
     }
     writer.writeEnum(availability);
+    for (int[] nodeIds : readNodeIds) {
+      writer.writeVarInt(nodeIds.length);
+      Arrays.stream(nodeIds).forEach(writer::writeVarInt);
+    }
   }
 
-  static Topology decodeFields(ByteReader reader) {
+  static Topology decodeFields(ByteReader reader, int tag) {
     String site = reader.readString();
     int shardCount = reader.readVarInt();
     List<Node> nodes = reader.readList(input -> new Node(input.readVarInt(), input.readString()));
@@ -45,7 +72,13 @@ public record Topology(
     if (shardCount == 0 || leaderNodeIds.length == 0) {
       throw new MalformedDataException("topology has no shards or no partitions");
     }
-    return new Topology(site, shardCount, nodes, leaderNodeIds, decodeAvailability(reader));
+    SiteAvailability availability = decodeAvailability(reader);
+    int[][] readNodeIds = new int[tag == READ_NODES_TAG ? leaderNodeIds.length : 0][];
+    for (int partition = 0; partition < readNodeIds.length; partition++) {
+      readNodeIds[partition] = new int[reader.readCount()];
+      Arrays.setAll(readNodeIds[partition], unused -> reader.readVarInt());
+    }
+    return new Topology(site, shardCount, nodes, leaderNodeIds, availability, readNodeIds);
   }
 
   /** A later release may know more reasons to avoid its site. */

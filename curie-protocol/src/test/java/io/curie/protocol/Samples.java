@@ -88,6 +88,7 @@ final class Samples {
         new Request.DropIndex("cases", "by_status"),
         new Request.ListIndexes("cases"),
         new Request.GetTopology(),
+        new Request.GetTopology(/* includesReadNodes= */ true),
         new SnapshotRequest.Open(60),
         new SnapshotRequest.Close(new byte[] {1, 2}),
         new SnapshotRequest.Read(new byte[] {1, 2}, new Request.Get("t", "k", null)),
@@ -155,6 +156,13 @@ final class Samples {
             List.of(new Topology.Node(4, "host.example:7100")),
             new int[] {4, -1},
             SiteAvailability.DRAINED),
+        new Topology(
+            "site0",
+            1,
+            List.of(),
+            new int[] {4, -1},
+            SiteAvailability.READY,
+            new int[][] {{5, 300}, {}}),
         new Response.Admin(NESTED),
         new Response.SnapshotInfo(new byte[] {1, 2}, 60, Map.of("site1", 5L)),
         new Response.Binary(new byte[] {1, 2}));

@@ -24,6 +24,7 @@ import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.overload.RequestSize;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
+import io.curie.shard.rpc.ReplicaSelector;
 import io.curie.shard.rpc.SiteClient;
 import java.util.HashMap;
 import java.util.List;
@@ -250,8 +251,10 @@ final class RequestGateway {
           admin.findOperation() == AdminOperation.STATUS
               ? response -> statusConfirmer.confirmStatus(response, origin)
               : origin);
-    } else if (operation instanceof Request.GetTopology) {
-      origin.accept(siteClient.selector().getTopology());
+    } else if (operation instanceof Request.GetTopology(boolean includesReadNodes)) {
+      ReplicaSelector selector = siteClient.selector();
+      origin.accept(
+          includesReadNodes ? selector.getTopologyWithReadNodes() : selector.getTopology());
     } else if (operation instanceof Request.PreviewImports preview
         && preview.feedCursor().length > 0) {
       Tokens encryptingTokens = tokens.withEncryption(origin.context().getRestriction());

@@ -91,7 +91,8 @@ final class CallAudit {
             topology.shardCount(),
             topology.nodes(),
             topology.leaderNodeIds(),
-            SiteAvailability.NO_COORDINATOR)
+            SiteAvailability.NO_COORDINATOR,
+            topology.readNodeIds())
         : response;
   }
 

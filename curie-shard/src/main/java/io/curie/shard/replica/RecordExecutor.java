@@ -61,6 +61,7 @@ public final class RecordExecutor {
   private final ReplyLimits limits;
   private final RenderQueue renderQueue;
   private final Multiset<ReplicaRequest.GetRecord> largeGets;
+  private final SharedGets sharedGets;
   private final RandomGenerator random;
 
   public RecordExecutor(
@@ -74,6 +75,7 @@ public final class RecordExecutor {
     worker = environment.worker();
     renderQueue = readBatcher.getRenderQueue();
     largeGets = HashMultiset.create();
+    sharedGets = new SharedGets(environment.scheduler(), this::readRecord);
     random = environment.random();
     this.monitor = monitor;
     this.partitions = partitions;
@@ -150,6 +152,11 @@ public final class RecordExecutor {
   }
 
   public void getRecord(
+      ReplicaRequest.GetRecord request, RecordRenderer renderer, Consumer<ReplicaReply> callback) {
+    sharedGets.readRecord(request, renderer, callback);
+  }
+
+  private void readRecord(
       ReplicaRequest.GetRecord request, RecordRenderer renderer, Consumer<ReplicaReply> callback) {
     RecordKey key = request.key().key();
     monitor.awaitReplica(

@@ -181,6 +181,38 @@ public final class ReplicaSelector {
         directory.getAvailability());
   }
 
+  /** Returns {@link #getTopology} with the {@link #listReadNodes} of each partition. */
+  public Topology getTopologyWithReadNodes() {
+    int[][] nodeIds = new int[leaderHints.length][];
+    Arrays.setAll(nodeIds, this::listReadNodes);
+    return getTopology().withReadNodeIds(nodeIds);
+  }
+
+  /** Returns one of the {@link #listReadNodes} at random, or null if there is none. */
+  public @Nullable Address selectReadShard(int partition) {
+    int[] nodes = listReadNodes(partition);
+    return nodes.length == 0
+        ? null
+        : getShard(nodes[environment.random().nextInt(nodes.length)], partition);
+  }
+
+  /**
+   * Returns the healthy replicas that should share the gets of a hot key. The leader has that key's
+   * writes, so it is among them only if two others are not.
+   */
+  private int[] listReadNodes(int partition) {
+    SiteLayout.Move move = directory.getLayout().findMove(partition);
+    int[] healthyNodes =
+        getReplicaNodes(partition).stream()
+            .filter(node -> move == null || !move.leavingNodeIds().contains(node))
+            .filter(node -> getWeightPercent(getShard(node, partition)) == ShardWeight.FULL)
+            .mapToInt(node -> node)
+            .toArray();
+    int leaderNode = selectLeader(partition).node();
+    int[] followers = Arrays.stream(healthyNodes).filter(node -> node != leaderNode).toArray();
+    return followers.length >= 2 ? followers : healthyNodes;
+  }
+
   /** Keeps clients from a stalling leader, which would spend its time on their retries. */
   private int selectEntryNode(int partition, int leaderNode) {
     int substitute =
