@@ -652,14 +652,9 @@ public sealed interface Request
     }
   }
 
-  /**
-   * Returns {@link Topology} from the node's memory, for any valid token. Clients also use it as a
-   * liveness probe, so it never waits for another node.
-   *
-   * @param includesReadNodes asks for {@link Topology#readNodeIds}; release 0.3 refuses that
-   */
+  /** Returns {@link Topology} to any valid token. As a liveness probe, it asks no other node. */
   @Tag({19, Topology.READ_NODES_TAG})
-  record GetTopology(@Encoded.InTag boolean includesReadNodes) implements Request {
+  record GetTopology(@InTag boolean includesReadNodes) implements Request {
     public GetTopology() {
       this(/* includesReadNodes= */ false);
     }

@@ -3,14 +3,15 @@ package io.curie.protocol;
 import io.curie.protocol.Encoded.Tag;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * One node's view of its site. The leaders only save clients a hop: any shard serves any request.
  *
  * @param shardCount partition {@code p} is on shard {@code p % shardCount} of its replica nodes
  * @param leaderNodeIds for each partition, the id of the presumed leader, or -1
- * @param readNodeIds empty unless the request asked for it: for each partition, the ids of the
- *     nodes that should share the gets of its hot keys, which may be none
+ * @param readNodeIds empty unless the request asked for it, which release 0.3 refuses: for each
+ *     partition, the ids of the nodes that should share the gets of its hot keys, which may be none
  */
 @Tag({Topology.TAG, Topology.READ_NODES_TAG})
 public record Topology(
@@ -67,18 +68,24 @@ public record Topology(
     String site = reader.readString();
     int shardCount = reader.readVarInt();
     List<Node> nodes = reader.readList(input -> new Node(input.readVarInt(), input.readString()));
-    int[] leaderNodeIds = new int[reader.readCount()];
-    Arrays.setAll(leaderNodeIds, unused -> (int) reader.readSignedVarLong());
+    int[] leaderNodeIds = readIds(reader, () -> (int) reader.readSignedVarLong());
     if (shardCount == 0 || leaderNodeIds.length == 0) {
       throw new MalformedDataException("topology has no shards or no partitions");
     }
     SiteAvailability availability = decodeAvailability(reader);
     int[][] readNodeIds = new int[tag == READ_NODES_TAG ? leaderNodeIds.length : 0][];
     for (int partition = 0; partition < readNodeIds.length; partition++) {
-      readNodeIds[partition] = new int[reader.readCount()];
-      Arrays.setAll(readNodeIds[partition], unused -> reader.readVarInt());
+      readNodeIds[partition] = readIds(reader, reader::readVarInt);
     }
     return new Topology(site, shardCount, nodes, leaderNodeIds, availability, readNodeIds);
+  }
+
+  private static int[] readIds(ByteReader reader, IntSupplier idReader) {
+    int[] ids = new int[reader.readCount()];
+    for (int index = 0; index < ids.length; index++) {
+      ids[index] = idReader.getAsInt();
+    }
+    return ids;
   }
 
   /** A later release may know more reasons to avoid its site. */

@@ -47,7 +47,7 @@ final class HotKeySketchTest {
   @Test
   void keyIsColdAgainAfterAnIdleMinute() {
     for (int index = 0; index < 100_000; index++) {
-      var unused = sketch.recordGet("cases", "hot", 80, 0);
+      sketch.recordGet("cases", "hot", 80, 0);
     }
 
     assertThat(sketch.recordGet("cases", "hot", 80, 0)).isTrue();
