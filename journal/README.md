@@ -43,7 +43,8 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [fixed-costs-and-tail](fixed-costs-and-tail.md) | The reference run's stage table, thread priorities and merge slices |
 | | [flat-profile](flat-profile.md) | The compilers' priority, reads in place, and options that gained nothing |
 | | [frames-per-operation](frames-per-operation.md) | Reads and appends share one batch per slow round trip |
-| | [query-rotation](query-rotation.md) | Clients send queries to one shard at a time |
+| | [query-rotation](query-rotation.md) | Clients send queries to one shard at a time, until 0.3.1 |
+| | [query-bundles](query-bundles.md) | One call per shard for all queries of a turn, and how long a turn is |
 | | [traced-tail](traced-tail.md) | What makes the p99 of the reference run |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
@@ -103,7 +104,8 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [name-search](name-search.md) | Functions in indexes, and why a phonetic code alone misses typos |
 | | [page-fan-out](page-fan-out.md) | Pages in one round, and why postings are not partitioned by term |
 | | [query-cost](query-cost.md) | The tail of queries at saturation, and cheaper counts |
-| | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
+| | [term-routing](term-routing.md) | Directories for selective lookups, until 0.3.1, and shared counts |
+| | [term-filters](term-filters.md) | A local Bloom filter in place of the directory |
 | | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |
 | | [hot-partition](hot-partition.md) | A partition may exceed its share of the link while it uses it |
 | | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |

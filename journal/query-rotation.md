@@ -1,5 +1,7 @@
 # Queries take turns among the shards
 
+Release 0.4.0 replaced the fixed cycle with [bundles](query-bundles.md), whose turns the site chooses.
+
 ## Problem
 
 A page of a rare term calls [a third of the site](page-fan-out.md). At the target rate each of a shard's 13 links to its row carries about 75 such calls a second, so hardly any two share a frame.

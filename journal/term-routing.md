@@ -1,5 +1,7 @@
 # Routing selective lookups and sharing counts
 
+Release 0.4.0 replaced the directory with [bundles](query-bundles.md) and [term filters](term-filters.md). Shared counts remain.
+
 ## Problem
 
 Postings live in the record's partition, so a lookup by patient id, with one to three hits, must ask enough shards to

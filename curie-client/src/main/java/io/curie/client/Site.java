@@ -3,14 +3,11 @@ package io.curie.client;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
-import io.curie.protocol.QueryRotation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SiteAvailability;
 import io.curie.protocol.Topology;
 import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,7 +53,7 @@ final class Site {
   private int[] unkeyedPartitions = {0};
 
   private final HotKeyRouter hotKeys = new HotKeyRouter();
-  private @Nullable QueryRotation queryRotation;
+  private final QueryTurns queryTurns;
   private volatile int[] leaderNodeIds = {-1};
   private int shardCount = 1;
   private int rotation = ThreadLocalRandom.current().nextInt();
@@ -79,6 +76,7 @@ final class Site {
   Site(EventLoop loop, ClientOptions options, List<InetSocketAddress> seedAddresses) {
     this.loop = loop;
     this.options = options;
+    queryTurns = new QueryTurns(options.requestTimeoutNanos(), call -> send(call, null));
     seedAddresses.forEach(address -> seeds.add(getNode(address)));
   }
 
@@ -113,10 +111,13 @@ final class Site {
   }
 
   private int selectUnkeyedPartition(Request request, boolean isRetry) {
-    if (queryRotation != null
+    if (members.size() >= QueryTurns.MIN_NODE_COUNT
         && !isRetry
         && (request instanceof Request.Query || request instanceof Request.Count)) {
-      return queryRotation.selectPartition(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+      int partition = queryTurns.selectPartition();
+      if (partition >= 0 && partition < leadersByPartition.length) {
+        return partition;
+      }
     }
     return unkeyedPartitions[ThreadLocalRandom.current().nextInt(unkeyedPartitions.length)];
   }
@@ -258,11 +259,6 @@ final class Site {
     hotKeys.setTopology(topology, nodesById);
     updateLeaders();
     updateUnkeyedPartitions();
-    queryRotation =
-        members.size() < QueryRotation.MIN_NODE_COUNT
-            ? null
-            : new QueryRotation(
-                topology, unkeyedPartitions, bound -> ThreadLocalRandom.current().nextInt(bound));
     // A removed node finishes its calls; it is forgotten once its connections fail.
     for (Node node : List.copyOf(nodesByAddress.values())) {
       if (!node.isUp() && !members.contains(node) && !seeds.contains(node)) {

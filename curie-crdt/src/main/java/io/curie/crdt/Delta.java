@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Delta {
+  /** The {@link #getFieldMask} of a delete or an erasure. */
+  public static final long ALL_FIELDS = -1;
+
   /** The version of a delta that has spared entries. */
   private static final int SPARING_VERSION = 2;
 
@@ -292,7 +295,7 @@ public final class Delta {
   }
 
   /** Returns the union of {@link EntryKey#getFieldMask} over everything that the delta changes. */
-  long getFieldMask() {
+  public long getFieldMask() {
     return fieldMask;
   }
 

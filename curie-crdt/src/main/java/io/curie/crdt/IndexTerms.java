@@ -235,6 +235,11 @@ public final class IndexTerms {
         || before.hasConflicts() != after.hasConflicts();
   }
 
+  /** A delta changes no displayed term unless its {@link Delta#getFieldMask} overlaps this. */
+  public long getFieldMask() {
+    return fieldMask;
+  }
+
   /**
    * Returns the query for {@code where}.
    *

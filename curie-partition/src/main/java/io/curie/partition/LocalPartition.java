@@ -133,8 +133,8 @@ final class LocalPartition implements Partition {
   }
 
   @Override
-  public boolean mayHavePendingChange(RecordKey key) {
-    return replica.getState().mayHavePendingChange(key);
+  public boolean mayHavePendingChange(RecordKey key, long fieldMask) {
+    return replica.getState().mayHavePendingFields(key, fieldMask);
   }
 
   @Override

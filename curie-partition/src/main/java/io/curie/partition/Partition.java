@@ -89,9 +89,10 @@ public interface Partition extends RecordSource {
   @Nullable Freshness pollEpoch(long round, long minEpoch);
 
   /**
-   * Returns false only if no remote change to {@code key} is staged, or admitted but not merged.
+   * Returns false only if no remote change to {@code key} is staged, or admitted but not merged,
+   * whose {@link io.curie.crdt.Delta#getFieldMask} overlaps {@code fieldMask}.
    */
-  boolean mayHavePendingChange(RecordKey key);
+  boolean mayHavePendingChange(RecordKey key, long fieldMask);
 
   /** Returns the holds of the current leadership, or null if this replica does not lead. */
   @Nullable WriteHolds findWriteHolds();

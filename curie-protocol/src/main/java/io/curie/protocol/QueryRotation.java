@@ -1,69 +1,81 @@
 package io.curie.protocol;
 
-import java.util.Comparator;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
-
 /**
- * Chooses the shard that takes a client's next query. Not thread-safe.
+ * A client's or a shard's copy of the {@link QuerySchedule}, and its estimate of that schedule's
+ * clock. All arguments are times of one monotonic clock. Not thread-safe.
  *
- * <p>A query in a large site calls up to a third of the shards. If queries arrived at random
- * shards, each call would need its own frames and its own read barrier. So the shards take turns by
- * the wall clock, and the queries of all clients in one turn share both. Any shard serves any
- * query, so a wrong clock costs only that gain; see journal/query-rotation.md.
+ * <p>A query in a large site asks up to a third of the shards. So the shards take turns, and the
+ * one whose turn it is sends all queries of the site in one call to each of the others. Any shard
+ * serves any query, so a wrong clock or schedule costs only time; see journal/query-bundles.md.
  */
 public final class QueryRotation {
-  /** In a smaller site, a query calls at most one other node. */
-  public static final int MIN_NODE_COUNT = 7;
+  private static final long REFRESH_INTERVAL_MICROS = 500_000;
 
-  /** A turn's queries take a shard as long as its share of the queries of one cycle would. */
-  private static final long CYCLE_MICROS = 50_000;
+  /** An older schedule is from a time with another load, or from a site that no longer answers. */
+  private static final long MAX_AGE_MICROS = 5_000_000;
 
-  /** A burst of one client moves on to other shards after this many queries. */
-  private static final int MAX_RUN_LENGTH = 32;
+  /** The least round trip rises by this part of a longer sample's excess. */
+  private static final int ROUND_TRIP_SMOOTHING = 32;
 
-  private final int[] partitions;
-  private final int[] shardIds;
-  private final IntUnaryOperator randomIndex;
-  private long turnId = -1;
-  private int queryCount;
-  private int overflowPartition;
+  /** The rest of one sender's burst goes to other shards. */
+  private static final int MAX_QUERIES_PER_TURN = 256;
 
-  /**
-   * Creates the rotation over the shards that lead {@code partitions}, each of which adds an equal
-   * share to its shard's turn.
-   *
-   * @param randomIndex returns a random number below its argument
-   */
-  public QueryRotation(Topology topology, int[] partitions, IntUnaryOperator randomIndex) {
-    int shardCount = topology.shardCount();
-    IntUnaryOperator shardIdOfPartition =
-        partition ->
-            (topology.leaderNodeIds()[partition] + 1) * shardCount + partition % shardCount;
-    this.partitions =
-        IntStream.of(partitions)
-            .boxed()
-            .sorted(Comparator.comparingInt(shardIdOfPartition::applyAsInt))
-            .mapToInt(partition -> partition)
-            .toArray();
-    shardIds = IntStream.of(this.partitions).map(shardIdOfPartition).toArray();
-    this.randomIndex = randomIndex;
+  private QuerySchedule schedule = QuerySchedule.NO_TURNS;
+  private long offsetMicros;
+  private long roundTripMicros = Long.MAX_VALUE;
+  private long expiryMicros = Long.MIN_VALUE;
+  private long nextRefreshMicros = Long.MIN_VALUE;
+  private long lastTurn;
+  private int turnQueryCount;
+
+  /** {@code wallOffsetMicros} is the wall time less the monotonic one, the first estimate. */
+  public QueryRotation(long wallOffsetMicros) {
+    offsetMicros = wallOffsetMicros;
   }
 
-  /** Returns a partition whose leader should take a query that starts at {@code wallMicros}. */
-  public int selectPartition(long wallMicros) {
-    int index = (int) (Math.floorMod(wallMicros, CYCLE_MICROS) * partitions.length / CYCLE_MICROS);
-    long currentTurnId = wallMicros - Math.floorMod(wallMicros, CYCLE_MICROS) + shardIds[index];
-    if (currentTurnId != turnId) {
-      turnId = currentTurnId;
-      queryCount = 0;
+  /** Returns true if the caller should ask for a schedule now, which it does only while in use. */
+  public boolean startRefreshIfDue(long nowMicros) {
+    if (nowMicros < nextRefreshMicros) {
+      return false;
     }
-    if (queryCount++ < MAX_RUN_LENGTH) {
-      return partitions[index];
+    nextRefreshMicros = nowMicros + REFRESH_INTERVAL_MICROS;
+    return true;
+  }
+
+  /**
+   * Adopts {@code received}. It was created between {@code sentMicros} and {@code receivedMicros},
+   * which bounds the offset of its clock. The estimate moves only as far as those bounds require,
+   * so a slow reply cannot spoil it, and synchronized clocks keep their precision.
+   */
+  public void updateSchedule(QuerySchedule received, long sentMicros, long receivedMicros) {
+    schedule = received;
+    expiryMicros = receivedMicros + MAX_AGE_MICROS;
+    if (received.hasTurns()) {
+      offsetMicros = Math.max(offsetMicros, received.siteMicros() - receivedMicros);
+      offsetMicros = Math.min(offsetMicros, received.siteMicros() - sentMicros);
     }
-    if (queryCount % MAX_RUN_LENGTH == 1) {
-      overflowPartition = partitions[randomIndex.applyAsInt(partitions.length)];
+    long sampleMicros = receivedMicros - sentMicros;
+    roundTripMicros =
+        sampleMicros < roundTripMicros
+            ? sampleMicros
+            : roundTripMicros + (sampleMicros - roundTripMicros) / ROUND_TRIP_SMOOTHING;
+  }
+
+  /** Returns the schedule, with its clock's estimated time at {@code nowMicros}. */
+  public QuerySchedule getSchedule(long nowMicros) {
+    return nowMicros < expiryMicros
+        ? new QuerySchedule(schedule.turnMicros(), nowMicros + offsetMicros, schedule.partitions())
+        : QuerySchedule.NO_TURNS;
+  }
+
+  /** Returns a partition whose leader collects a query that is sent now, or -1 if any shard may. */
+  public int selectPartition(long nowMicros) {
+    if (nowMicros >= expiryMicros || !schedule.hasTurns()) {
+      return -1;
     }
-    return overflowPartition;
+    long turn = schedule.getTurn(nowMicros + offsetMicros + roundTripMicros / 2);
+    turnQueryCount = turn == lastTurn ? turnQueryCount + 1 : 1;
+    lastTurn = turn;
+    return turnQueryCount <= MAX_QUERIES_PER_TURN ? schedule.getPartition(turn) : -1;
   }
 }

@@ -9,10 +9,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operation of the API. Constructors throw {@link CurieException} for invalid arguments, so an
- * instance is always well formed. Contexts, versions and cursors are opaque. A null {@code fields}
- * selects the whole record, and a null {@code cursor} the first page. With {@code omitsContext}, a
- * read is cheaper, and its records have an empty context, which every write refuses.
+ * An API operation. Constructors throw {@link CurieException} for invalid arguments. Contexts,
+ * versions and cursors are opaque. Null {@code fields} select all, and a null {@code cursor} the
+ * first page. {@code omitsContext} makes a read cheaper, with empty contexts that writes refuse.
  */
 @Encoded
 public sealed interface Request
@@ -22,6 +21,7 @@ public sealed interface Request
         AttributedWrite,
         Request.ListTables,
         Request.GetTopology,
+        GetQuerySchedule,
         Request.Admin,
         SnapshotRequest {
   default void encode(ByteWriter writer) {

@@ -35,6 +35,7 @@ public sealed interface Response
         Response.SnapshotInfo,
         HistoryPage,
         RevertPage,
+        QuerySchedule,
         Topology {
   default void encode(ByteWriter writer) {
     ResponseCodec.encode(this, writer);

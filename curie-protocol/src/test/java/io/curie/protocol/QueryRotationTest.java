@@ -2,56 +2,65 @@ package io.curie.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rotations over 10 nodes of 2 shards, each of which leads 5 partitions. */
+/** In these tests, the site's clock equals the monotonic one. */
 final class QueryRotationTest {
-  private static final long START_MICROS = 1_800_000_000_000_000L;
-
-  private final int[] leaderNodeIds = IntStream.range(0, 100).map(id -> id / 2 % 10).toArray();
-
-  @Test
-  void clientsChooseOneShardAtATimeAndAllShardsEqually() {
-    QueryRotation first = createRotation(1);
-    QueryRotation second = createRotation(2);
-    Map<Integer, Integer> queryCountsByShard = new HashMap<>();
-    int turnCount = 0;
-    int previousShard = -1;
-    for (long micros = START_MICROS; micros < START_MICROS + 100_000; micros += 100) {
-      int shard = getShard(first.selectPartition(micros));
-      assertThat(getShard(second.selectPartition(micros))).isEqualTo(shard);
-      queryCountsByShard.merge(shard, 1, Integer::sum);
-      turnCount += shard == previousShard ? 0 : 1;
-      previousShard = shard;
-    }
-
-    assertThat(queryCountsByShard.values()).hasSize(20).containsOnly(50);
-    assertThat(turnCount).isEqualTo(40);
-  }
+  private static final int TURN_MICROS = 4000;
+  private static final List<Integer> PARTITIONS = List.of(5, 3, 8);
 
   @Test
-  void burstOrStoppedClockSpreadsQueriesOverAllShards() {
-    QueryRotation rotation = createRotation(1);
-    Map<Integer, Integer> queryCountsByShard = new HashMap<>();
-    for (int count = 0; count < 20_000; count++) {
-      queryCountsByShard.merge(getShard(rotation.selectPartition(START_MICROS)), 1, Integer::sum);
+  void queryGoesToTheTurnInWhichItArrives() {
+    var rotation = new QueryRotation(0);
+    rotation.updateSchedule(createSchedule(500), 0, 1000);
+
+    assertThat(IntStream.of(3400, 3600, 8000, 12_000).map(rotation::selectPartition))
+        .containsExactly(5, 3, 8, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000_000L, -27_000, 0, 27_000, 3_600_000_000L})
+  void clockErrorFallsToTheShortestDelay(long errorMicros) {
+    var rotation = new QueryRotation(errorMicros);
+    var random = new Random(1);
+    long nowMicros = 0;
+    for (int sample = 0; sample < 40; sample++) {
+      long sentMicros = nowMicros;
+      long siteMicros = sentMicros + random.nextInt(200, 10_000);
+      nowMicros = siteMicros + random.nextInt(200, 10_000);
+      rotation.updateSchedule(createSchedule(siteMicros), sentMicros, nowMicros);
     }
 
-    assertThat(queryCountsByShard.values()).hasSize(20).allMatch(count -> count < 2000);
+    assertThat(Math.abs(rotation.getSchedule(nowMicros).siteMicros() - nowMicros))
+        .isLessThanOrEqualTo(errorMicros == 0 ? 0 : 1000);
   }
 
-  private QueryRotation createRotation(long seed) {
-    var topology = new Topology("north", 2, List.of(), leaderNodeIds, SiteAvailability.READY);
-    return new QueryRotation(
-        topology, IntStream.range(0, 100).toArray(), new Random(seed)::nextInt);
+  @Test
+  void burstOfOneSenderLeavesTheTurn() {
+    var rotation = new QueryRotation(0);
+    rotation.updateSchedule(createSchedule(0), 0, 0);
+
+    assertThat(IntStream.range(0, 1000).filter(unused -> rotation.selectPartition(0) >= 0))
+        .hasSize(256);
+    assertThat(rotation.selectPartition(TURN_MICROS)).isEqualTo(3);
   }
 
-  private int getShard(int partition) {
-    return 2 * leaderNodeIds[partition] + partition % 2;
+  @Test
+  void oldScheduleHasNoTurns() {
+    var rotation = new QueryRotation(0);
+    assertThat(rotation.selectPartition(0)).isEqualTo(-1);
+    rotation.updateSchedule(createSchedule(0), 0, 0);
+
+    assertThat(rotation.selectPartition(10_000_000)).isEqualTo(-1);
+    assertThat(rotation.getSchedule(10_000_000).hasTurns()).isFalse();
+  }
+
+  private static QuerySchedule createSchedule(long siteMicros) {
+    return new QuerySchedule(TURN_MICROS, siteMicros, PARTITIONS);
   }
 }

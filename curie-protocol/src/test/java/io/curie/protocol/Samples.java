@@ -89,6 +89,7 @@ final class Samples {
         new Request.ListIndexes("cases"),
         new Request.GetTopology(),
         new Request.GetTopology(/* includesReadNodes= */ true),
+        new GetQuerySchedule(),
         new SnapshotRequest.Open(60),
         new SnapshotRequest.Close(new byte[] {1, 2}),
         new SnapshotRequest.Read(new byte[] {1, 2}, new Request.Get("t", "k", null)),
@@ -163,6 +164,7 @@ final class Samples {
             new int[] {4, -1},
             SiteAvailability.READY,
             new int[][] {{5, 300}, {}}),
+        new QuerySchedule(4000, 1_800_000_000_000_000L, List.of(0, 200)),
         new Response.Admin(NESTED),
         new Response.SnapshotInfo(new byte[] {1, 2}, 60, Map.of("site1", 5L)),
         new Response.Binary(new byte[] {1, 2}));

@@ -14,7 +14,6 @@ final class AscendingCursor implements PostingCursor {
   private final LeafList leaves;
   private final StepBudget budget;
   private final byte[] end;
-  private final boolean includesHidden;
 
   /** No remaining posting is below this key. */
   private byte[] start;
@@ -26,14 +25,6 @@ final class AscendingCursor implements PostingCursor {
   private @Nullable BlockMerger postings;
 
   AscendingCursor(PostingView view, TermRange range, StepBudget budget) {
-    this(view, range, budget, false);
-  }
-
-  /**
-   * If {@code includesHidden}, {@link #next} returns the postings of both {@link RecordVersions}.
-   */
-  AscendingCursor(PostingView view, TermRange range, StepBudget budget, boolean includesHidden) {
-    this.includesHidden = includesHidden;
     this.view = view;
     this.budget = budget;
     leaves = view.leaves();
@@ -125,9 +116,6 @@ final class AscendingCursor implements PostingCursor {
   }
 
   private @Nullable BlockReader findNextInLeaf() {
-    if (includesHidden) {
-      return readLeaf().peek();
-    }
     if (postings == null && view.hasOnlyHiddenPostings(leafIndex)) {
       return null;
     }

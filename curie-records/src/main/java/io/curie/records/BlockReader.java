@@ -156,6 +156,11 @@ final class BlockReader {
     return keyLength;
   }
 
+  /** Returns an array that starts with the key, and that the next {@link #advance} overwrites. */
+  byte[] borrowKey() {
+    return key;
+  }
+
   Posting toPosting() {
     return new Posting(Arrays.copyOf(key, keyLength), termLength, flags);
   }

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.Delta;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
@@ -67,6 +68,14 @@ public final class IndexQuery {
   /** Returns the filter in a form that tests single records. */
   public TermQuery getTermQuery() {
     return reader.getQuery();
+  }
+
+  /** Returns the fields whose change can remove a hit, apart from those of the filter. */
+  public long getFieldMask() {
+    // A change of any field can end a record's conflicts.
+    return where.includesConflicts()
+        ? Delta.ALL_FIELDS
+        : reader.getLayout().getTerms().getFieldMask();
   }
 
   /** Makes the first step use {@code store}. */
@@ -147,6 +156,18 @@ public final class IndexQuery {
       switchToSnapshot();
     }
     return start(new IndexPage(reader, order, after, limit, movedKeys));
+  }
+
+  /** Makes the records of {@code hits} load together, if the first step has a reader. */
+  public void requireRecords(RecordStore records, List<IndexHit> hits) {
+    if (firstStepReader != null && !hits.isEmpty()) {
+      firstStepReader.requireLoaded(
+          StoreTable.RECORDS,
+          hits.stream()
+              .filter(hit -> !records.isInMemory(hit.partition(), hit.key()))
+              .map(hit -> RecordKeys.encode(hit.partition(), hit.key()))
+              .toList());
+    }
   }
 
   /** Returns the savepoints of the started page. */

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexStore {
   static final byte[] STATE_KEY = {'i', 's'};
+
+  /** Format version 5 stored the prefixes of its term directory in this row. */
+  private static final byte[] ROUTED_PREFIXES_KEY = {'r'};
 
   private static final StoredFormat<Saved> FORMAT =
       new StoredFormat<>(
@@ -60,7 +62,6 @@ public final class IndexStore {
   private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
   private static final int BLOCKS_PER_BUILD_BATCH = 512;
-  private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
 
   private static final int DEFAULT_SORTED_RUN_BYTES = 4 << 20;
 
@@ -79,7 +80,6 @@ public final class IndexStore {
   private final TagStates tagStates;
   private final long bufferBytes;
   private final BlockCache blockCache;
-  private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
   private final IndexBuild build;
   private final Map<Integer, TermHistory> histories = new HashMap<>();
@@ -91,7 +91,6 @@ public final class IndexStore {
     this.store = store;
     this.bufferBytes = bufferBytes;
     this.blockCache = blockCache;
-    termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
     build = new IndexBuild(store, writers, BLOCKS_PER_BUILD_BATCH * getBlockBytes());
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {
@@ -101,6 +100,9 @@ public final class IndexStore {
         writers.add(
             openWriter(new IndexLayout(index.definition(), index.id()), index.buildPosition()));
       }
+    }
+    if (store.get(StoreTable.METADATA, ROUTED_PREFIXES_KEY) != null) {
+      store.delete(StoreTable.METADATA, ROUTED_PREFIXES_KEY);
     }
     divideBuffer();
     store.setCheckpointListener(this::saveLogs);
@@ -286,31 +288,6 @@ public final class IndexStore {
     return store;
   }
 
-  public TermLog getTermLog() {
-    return termLog;
-  }
-
-  /**
-   * Passes on the {@link TermEntry}s of a bounded number of postings, from {@code position}, which
-   * is empty at first. From now on, the {@link TermLog} has the additions to {@code prefix}. Both
-   * include the postings of {@link PreparedRecords}, so a publication adds no term.
-   *
-   * @return the position of the next step, or null at the end
-   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
-   */
-  public byte @Nullable [] scanTerms(IndexPrefix prefix, byte[] position, LongConsumer consumer) {
-    return getReadyWriter(prefix.index()).scanTerms(prefix, position, consumer);
-  }
-
-  /** Prepares a {@link #scanTerms}; see {@link Store#load}. It accepts any arguments. */
-  public void loadTerms(IndexPrefix prefix, byte[] position, Runnable onLoaded) {
-    IndexWriter writer = findWriter(prefix.index());
-    store.load(
-        StoreTable.POSTING_BLOCKS,
-        writer == null ? List.of() : writer.getTree().listScannedBlocks(position),
-        onLoaded);
-  }
-
   /**
    * Starts to compare the index with a full scan of {@code partitions}, as of this call.
    *
@@ -456,7 +433,7 @@ public final class IndexStore {
     return writer;
   }
 
-  private @Nullable IndexWriter findWriter(IndexDefinition definition) {
+  @Nullable IndexWriter findWriter(IndexDefinition definition) {
     for (IndexWriter writer : writers) {
       if (writer.getLayout().getDefinition().equals(definition)) {
         return writer;
@@ -482,7 +459,7 @@ public final class IndexStore {
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     var tree = new PostingTree(store, blockCache, idPrefix, getBlockBytes(), tagStates);
-    return new IndexWriter(store, layout, tree, termLog, buildPosition);
+    return new IndexWriter(store, layout, tree, buildPosition);
   }
 
   private void saveLogs() {

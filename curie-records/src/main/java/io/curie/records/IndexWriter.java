@@ -2,12 +2,10 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
-import io.curie.crdt.TermRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +16,18 @@ final class IndexWriter {
   private final IndexLayout layout;
   private final PostingTree tree;
   private final TagSpool spool;
-  private final TermLog termLog;
-  private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
+  private final List<TermFilter> termFilters = new ArrayList<>();
 
   /** The lowest store key that is not indexed yet, or null when the build is complete. */
   private byte @Nullable [] buildPosition;
 
   private @Nullable IndexScan scan;
 
-  IndexWriter(
-      Store store,
-      IndexLayout layout,
-      PostingTree tree,
-      TermLog termLog,
-      byte @Nullable [] buildPosition) {
-    this.termLog = termLog;
+  IndexWriter(Store store, IndexLayout layout, PostingTree tree, byte @Nullable [] buildPosition) {
     this.layout = layout;
     this.tree = tree;
     this.buildPosition = buildPosition;
-    spool = new TagSpool(store, tree.getView().idPrefix(), tree, this::logTerm);
+    spool = new TagSpool(store, tree.getView().idPrefix(), tree, this::addToTermFilters);
   }
 
   IndexLayout getLayout() {
@@ -76,17 +67,21 @@ final class IndexWriter {
         spool.addChange(change);
       } else {
         tree.applyChange(change);
-        logTerm(change);
+        addToTermFilters(change);
       }
     }
   }
 
-  private void logTerm(Posting change) {
-    if (!change.isRemoval()) {
-      for (IndexPrefix prefix : loggedPrefixes) {
-        termLog.append(prefix.createEntry(change));
-      }
+  /** Must receive each change of a ready index that reaches the tree. */
+  private void addToTermFilters(Posting change) {
+    for (int index = 0; index < termFilters.size() && !change.isRemoval(); index++) {
+      termFilters.get(index).addPosting(change.key());
     }
+  }
+
+  /** Returns the list that {@link TermFilters} maintains. */
+  List<TermFilter> getTermFilters() {
+    return termFilters;
   }
 
   void setBuildPosition(byte @Nullable [] position) {
@@ -98,31 +93,10 @@ final class IndexWriter {
     this.scan = scan;
   }
 
-  /** See {@link IndexStore#scanTerms}. */
-  byte @Nullable [] scanTerms(IndexPrefix prefix, byte[] position, LongConsumer consumer) {
-    if (!loggedPrefixes.contains(prefix)) {
-      loggedPrefixes.add(prefix);
-    }
-    var budget = new StepBudget();
-    var range = new TermRange(position, IndexReader.OVERFLOW_RANGE.toExclusive());
-    var cursor =
-        new AscendingCursor(
-            tree.getView().withoutCache(), range, budget, /* includesHidden= */ true);
-    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
-      if (budget.isExhausted() && StoreKeys.isBelow(position, posting.key())) {
-        return posting.key();
-      }
-      consumer.accept(prefix.createEntry(posting));
-    }
-    return null;
-  }
-
   void drop() {
     spool.clear();
     tree.drop();
-    if (!loggedPrefixes.isEmpty()) {
-      termLog.clear(); // Its readers would not notice that these prefixes are no longer logged.
-    }
+    termFilters.clear();
   }
 
   /**

@@ -24,11 +24,13 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -62,6 +64,8 @@ final class IndexModelTest {
   private Map<RecordKey, CrdtRecord> durableModel = Map.of();
   private Map<RecordKey, CrdtRecord> preparedModel = new TreeMap<>();
   private Map<RecordKey, CrdtRecord> durablePreparedModel = Map.of();
+  private final Queue<Runnable> filterSteps = new ArrayDeque<>();
+  private TermFilters termFilters;
   private Random random;
   private boolean hasMultiValuedRecords;
   private int verifiedHitCount;
@@ -82,6 +86,9 @@ final class IndexModelTest {
         pacer.runNextTask();
       }
       verifyCounts(step);
+      if (step % 7 == 0 && !filterSteps.isEmpty()) {
+        filterSteps.remove().run();
+      }
       int choice = random.nextInt(2000);
       if (choice < 1750 && seed >= 16) {
         changeVersionsRandomly();
@@ -153,6 +160,8 @@ final class IndexModelTest {
   /** Without a sweep, the tags stay until the next revision. */
   private void enableSweep(int seed) {
     pacer = new QueuedPacer();
+    filterSteps.clear();
+    termFilters = new TermFilters(records.getIndexes(), 1 << 16, filterSteps::add);
     if (seed >= 32) {
       records.getTagSweep().enable(pacer);
     }
@@ -355,6 +364,14 @@ final class IndexModelTest {
           }
         });
     expectedHits.sort(order);
+    IndexPrefix prefix = IndexPrefix.of(definition, where);
+    if (prefix.fieldCount() > 0 && !where.includesConflicts()) {
+      assertThat(
+              termFilters.openProbe(prefix).test(prefix.computeHash(where))
+                  || expectedHits.isEmpty())
+          .as("the filter passes %s", where)
+          .isTrue();
+    }
 
     Supplier<IndexQuery> query =
         () -> records.getIndexes().createQuery(definition, where, partitions);

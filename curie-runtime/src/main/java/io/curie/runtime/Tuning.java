@@ -22,7 +22,8 @@ import java.time.Duration;
  * @param feedRetention the time for which the change feed keeps more than {@code changeFeedBytes}
  * @param spooledLogBytes log bytes beyond {@code retainedLogBytes} that leaders keep on disk for
  *     lagging replicas
- * @param largeSiteNodeCount the node count from which a site answers from cached counts and routes
+ * @param largeSiteNodeCount the node count from which a site bundles queries and shares counts
+ * @param queryTurnMicros the length of a shard's turn to collect queries, or 0 to adapt it
  */
 public record Tuning(
     long checkpointBytes,
@@ -37,7 +38,8 @@ public record Tuning(
     int statusesPerRound,
     Duration feedRetention,
     long spooledLogBytes,
-    int largeSiteNodeCount) {
+    int largeSiteNodeCount,
+    int queryTurnMicros) {
   private static final int DEFAULT_LARGE_SITE_NODE_COUNT = 7;
   private static final int DEFAULT_STATUSES_PER_ROUND = 8;
   private static final int SPOOLED_PER_RETAINED_LOG_BYTE = 16;
@@ -56,7 +58,8 @@ public record Tuning(
           DEFAULT_STATUSES_PER_ROUND,
           Duration.ofHours(12),
           SPOOLED_PER_RETAINED_LOG_BYTE * (32L << 20),
-          DEFAULT_LARGE_SITE_NODE_COUNT);
+          DEFAULT_LARGE_SITE_NODE_COUNT,
+          /* queryTurnMicros= */ 0);
 
   /**
    * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and no
@@ -85,23 +88,31 @@ public record Tuning(
         DEFAULT_STATUSES_PER_ROUND,
         Duration.ofSeconds(10),
         /* spooledLogBytes= */ 0,
-        DEFAULT_LARGE_SITE_NODE_COUNT);
+        DEFAULT_LARGE_SITE_NODE_COUNT,
+        /* queryTurnMicros= */ 0);
   }
 
   public Tuning withStatusesPerRound(int count) {
-    return copyWith(count, spooledLogBytes, largeSiteNodeCount);
+    return copyWith(count, spooledLogBytes, largeSiteNodeCount, queryTurnMicros);
   }
 
   public Tuning withSpooledLogBytes(long sizeBytes) {
-    return copyWith(statusesPerRound, sizeBytes, largeSiteNodeCount);
+    return copyWith(statusesPerRound, sizeBytes, largeSiteNodeCount, queryTurnMicros);
   }
 
   public Tuning withLargeSiteNodeCount(int count) {
-    return copyWith(statusesPerRound, spooledLogBytes, count);
+    return copyWith(statusesPerRound, spooledLogBytes, count, queryTurnMicros);
+  }
+
+  public Tuning withQueryTurnMicros(int micros) {
+    return copyWith(statusesPerRound, spooledLogBytes, largeSiteNodeCount, micros);
   }
 
   private Tuning copyWith(
-      int newStatusesPerRound, long newSpooledLogBytes, int newLargeSiteNodeCount) {
+      int newStatusesPerRound,
+      long newSpooledLogBytes,
+      int newLargeSiteNodeCount,
+      int newQueryTurnMicros) {
     return new Tuning(
         checkpointBytes,
         retainedLogBytes,
@@ -115,7 +126,8 @@ public record Tuning(
         newStatusesPerRound,
         feedRetention,
         newSpooledLogBytes,
-        newLargeSiteNodeCount);
+        newLargeSiteNodeCount,
+        newQueryTurnMicros);
   }
 
   /** Returns the size up to which a partition's received deltas may wait for a shared append. */
@@ -123,7 +135,7 @@ public record Tuning(
     return chunkBytes / 4;
   }
 
-  /** Returns the size of the term directory's filter, which needs about two bytes per term. */
+  /** Returns the size of a shard's term filters, which need about two bytes per term. */
   public long getTermFilterBytes() {
     return checkpointBytes / 4;
   }
@@ -152,7 +164,8 @@ public record Tuning(
         DEFAULT_STATUSES_PER_ROUND,
         feedRetention,
         SPOOLED_PER_RETAINED_LOG_BYTE * memory.getRetainedLogBytes(),
-        DEFAULT_LARGE_SITE_NODE_COUNT);
+        DEFAULT_LARGE_SITE_NODE_COUNT,
+        /* queryTurnMicros= */ 0);
   }
 
   public MemoryBudget getMemory() {

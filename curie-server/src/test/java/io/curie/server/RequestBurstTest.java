@@ -7,6 +7,7 @@ import io.curie.protocol.AttributedWrite;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.Order;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordContent;
@@ -133,6 +134,7 @@ final class RequestBurstTest extends ChildNodeFixture {
         new Request.PreviewImports(TABLE, List.of(rowImport)),
         new Request.After(List.of(version), SMALL_GET),
         new Request.GetTopology(),
+        new GetQuerySchedule(),
         new Request.ListTables(),
         new Request.GetTable(TABLE),
         new Request.GetIndex(TABLE, INDEX),

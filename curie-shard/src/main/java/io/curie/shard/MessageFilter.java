@@ -58,7 +58,11 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
   /** A request for an unknown partition needs no check: it is answered like any missing replica. */
   private boolean hasValidPartitions(ReplicaReply reply) {
     return switch (reply) {
-      case ReplicaReply.Route route -> route.partitions().length() <= cluster.partitionCount();
+      case ReplicaReply.BundleParts bundled ->
+          bundled.parts().stream()
+              .allMatch(part -> part.partitions().length() <= cluster.partitionCount());
+      case ReplicaReply.Schedule planned ->
+          planned.schedule().partitions().stream().allMatch(this::isPartition);
       case VerificationReport report ->
           report.digests().stream().allMatch(digest -> isPartition(digest.partition()));
       default -> true;

@@ -5,7 +5,9 @@ import io.curie.shard.access.AccessPolicy;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.batch.BatchCoordinator;
+import io.curie.shard.bundle.QueryBundler;
 import io.curie.shard.query.SiteCounter;
+import io.curie.shard.replica.BundleExecutor;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.HistoryExecutor;
@@ -17,8 +19,6 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaCall;
 import io.curie.shard.replica.SnapshotExecutor;
-import io.curie.shard.routing.TermDirectory;
-import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -36,8 +36,8 @@ record ReplicaServer(
     QueryExecutor queries,
     SnapshotExecutor snapshots,
     SiteCounter counter,
-    TermDirectory termDirectory,
-    TermExecutor terms,
+    QueryBundler bundler,
+    BundleExecutor bundles,
     ChangeExecutor changes,
     HistoryExecutor history,
     CatalogExecutor catalog,
@@ -79,8 +79,12 @@ record ReplicaServer(
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, renderer, call);
       case ReplicaRequest.FindRecord find -> queries.findRecord(find, call);
       case ReplicaRequest.CountSite count -> counter.countSite(count, call::isCancelled, call);
-      case ReplicaRequest.FindRoute find -> termDirectory.findRoute(find, call);
-      case ReplicaRequest.ReadTerms read -> terms.readTerms(read, call);
+      case ReplicaRequest.ReadBundle bundle -> bundles.readBundle(bundle, renderer, call);
+      case ReplicaRequest.JoinBundle join -> bundler.joinBundle(join, call);
+      case ReplicaRequest.ReportQueryLoad report -> call.accept(bundler.planTurns(report));
+      case ReplicaRequest.FindRoute _ -> call.accept(counter.createFullRoute());
+      case ReplicaRequest.ReadTerms read ->
+          call.accept(new ReplicaReply.Unreadable(read.partitions()));
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, renderer, call);
       case ReplicaRequest.ReadHistoryRows read -> history.readRows(read, Restriction.NONE, call);
       case ReplicaRequest.ReadSequences read -> history.readSequences(read, call);

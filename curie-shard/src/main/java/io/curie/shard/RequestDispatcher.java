@@ -8,6 +8,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.AttributedWrite;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.Limits;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
@@ -44,7 +45,6 @@ import io.curie.shard.record.MultiGet;
 import io.curie.shard.record.WriteService;
 import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.SiteClient;
@@ -92,8 +92,7 @@ final class RequestDispatcher {
     feedWatcher = new FeedWatcher(siteClient, epochs);
     writes =
         new WriteService(siteClient, directory, catalogs, renderer.contextAuthenticator(), tokens);
-    var router = new TermRouter(siteClient, localServer.termDirectory().listRoutedPrefixes());
-    queries = new QueryService(siteClient, epochs, localServer.counter(), router);
+    queries = new QueryService(siteClient, epochs, localServer.counter(), localServer.bundler());
     snapshots =
         new SnapshotService(
             siteClient, epochs, directory, tokens, queries, barrier.controlHandler());
@@ -145,6 +144,7 @@ final class RequestDispatcher {
                 read.request(),
                 origin.withContext(context.withSnapshot(snapshots.useSnapshot(read.snapshot()))),
                 definitions);
+        case GetQuerySchedule _ -> origin.accept(queries.getSchedule());
         case Request.After _, Request.GetTopology _ ->
             throw new IllegalArgumentException("the router serves " + request.getClass());
       }

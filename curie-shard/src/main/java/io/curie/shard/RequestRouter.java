@@ -25,6 +25,7 @@ import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admin.SiteBarrier;
 import io.curie.shard.batch.BatchCoordinator;
+import io.curie.shard.bundle.QueryBundler;
 import io.curie.shard.catalog.BootstrapSetting;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -33,6 +34,7 @@ import io.curie.shard.catalog.cache.IndexBuilder;
 import io.curie.shard.gateway.Caller;
 import io.curie.shard.overload.LoadShedder;
 import io.curie.shard.query.SiteCounter;
+import io.curie.shard.replica.BundleExecutor;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.HistoryExecutor;
@@ -45,9 +47,6 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaMonitor;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.routing.RoutedPrefixes;
-import io.curie.shard.routing.TermDirectory;
-import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.EpochWatermark;
@@ -142,6 +141,7 @@ public final class RequestRouter {
     var recordExecutor =
         new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits);
     var queries = new QueryExecutor(environment, work, readBatcher, records, catalogs, limits);
+    var bundler = new QueryBundler(siteClient);
     replicaServer =
         new ReplicaServer(
             renderer,
@@ -150,12 +150,9 @@ public final class RequestRouter {
                 siteClient, partitions, recordExecutor, new BatchPriorities(environment, epochs)),
             queries,
             queries.createSnapshotExecutor(snapshots, scheduler, recordExecutor),
-            new SiteCounter(siteClient, epochs),
-            new TermDirectory(
-                siteClient,
-                epochs,
-                new RoutedPrefixes(environment.clock(), records.getIndexes(), checkpointRequester)),
-            new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
+            new SiteCounter(siteClient, epochs, bundler),
+            bundler,
+            new BundleExecutor(environment, readBatcher, queries, indexBuilder.getTermFilters()),
             new ChangeExecutor(readBatcher, records, limits, environment),
             new HistoryExecutor(environment, monitor, readBatcher, store, siteNames),
             new CatalogExecutor(readBatcher, store, siteNames, catalogs, indexBuilder),
@@ -184,7 +181,6 @@ public final class RequestRouter {
   public void start(LongConsumer indexedEpochListener) {
     catalogs.start();
     replicaServer.batches().start();
-    replicaServer.termDirectory().start();
     new FirstBuildReporter(
             environment.scheduler(),
             directory,
@@ -198,8 +194,8 @@ public final class RequestRouter {
     }
   }
 
-  TermDirectory.Statistics getTermStatistics() {
-    return replicaServer.termDirectory().getStatistics();
+  QueryBundler.Statistics getBundleStatistics() {
+    return replicaServer.bundler().getStatistics();
   }
 
   /** Returns this shard's latest copy of the catalog. */
@@ -292,7 +288,7 @@ public final class RequestRouter {
     gateway.submit(request, caller, callback);
   }
 
-  private void execute(
+  void execute(
       ReplicaRequest request, BooleanSupplier isCancelled, Consumer<ReplicaReply> callback) {
     replicaServer.execute(request, isCancelled, callback);
   }

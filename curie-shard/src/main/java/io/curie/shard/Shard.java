@@ -420,7 +420,7 @@ public final class Shard {
             .sum(),
         purges.countPartitions(),
         records.getCacheStatistics(),
-        router.getTermStatistics());
+        router.getBundleStatistics());
   }
 
   private List<Integer> getNodeIds(int site) {

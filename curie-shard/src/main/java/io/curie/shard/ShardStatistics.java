@@ -1,7 +1,7 @@
 package io.curie.shard;
 
 import io.curie.runtime.work.WorkClass;
-import io.curie.shard.routing.TermDirectory;
+import io.curie.shard.bundle.QueryBundler;
 import io.curie.storage.ValueCache;
 import java.util.Map;
 
@@ -22,4 +22,4 @@ public record ShardStatistics(
     long conflictCount,
     int purgingPartitionCount,
     ValueCache.Statistics recordCache,
-    TermDirectory.Statistics termDirectory) {}
+    QueryBundler.Statistics bundles) {}

@@ -175,7 +175,7 @@ final class FakeGroup {
     }
 
     @Override
-    public boolean mayHavePendingChange(RecordKey key) {
+    public boolean mayHavePendingChange(RecordKey key, long fieldMask) {
       return site.areAllKeysStaged;
     }
 

@@ -85,9 +85,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   double duplicateProbability;
   double leadershipLossProbability;
   boolean areLogsFull;
-  boolean dropsTermPolls;
   boolean areEpochsPaused;
-  int termScanCount;
   List<ShardWeight> reducedWeights = List.of();
   int heartbeatCount;
 
@@ -431,15 +429,8 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       if (message instanceof RequestMessage.Call call
           && !(call.request() instanceof ReplicaRequest.ReadCatalog)
           && !(call.request() instanceof ReplicaRequest.ReadCatalogCopy)
-          && !(call.request() instanceof ReplicaRequest.ReadTerms)) {
+          && !(call.request() instanceof ReplicaRequest.ReportQueryLoad)) {
         callCount++;
-      }
-      if (message instanceof RequestMessage.Call call
-          && call.request() instanceof ReplicaRequest.ReadTerms poll) {
-        termScanCount += poll.scan() == null ? 0 : 1;
-        if (dropsTermPolls) {
-          return;
-        }
       }
       heartbeatCount += message instanceof RequestMessage.Running ? 1 : 0;
       var writer = new ByteWriter();

@@ -105,8 +105,13 @@ final class MultiGetTest {
   @Test
   @ExpectedToFail("a hold lasts for at most 2 s, which is less than one attempt takes")
   void changingKeysOfSeveralPartitionsAreReadOnVerySlowNodes() {
-    assertThat(readChangingKeysBesideLargeReads(Duration.ofMillis(3), /* changingKeyCount= */ 3))
-        .isInstanceOf(Response.Records.class);
+    // With some seeds an attempt happens to be quick enough.
+    for (long seed = 1; seed <= 5; seed++) {
+      assertThat(
+              readChangingKeysBesideLargeReads(
+                  Duration.ofMillis(3), /* changingKeyCount= */ 3, seed))
+          .isInstanceOf(Response.Records.class);
+    }
   }
 
   @Test
@@ -121,10 +126,15 @@ final class MultiGetTest {
         .isInstanceOf(Response.Records.class);
   }
 
-  /** Each iteration lasts for {@code recordReadTime} per record that the site has read in it. */
   private static Response readChangingKeysBesideLargeReads(
       Duration recordReadTime, int changingKeyCount) {
-    var busySite = new FakeSite(3, 1, 96, 1);
+    return readChangingKeysBesideLargeReads(recordReadTime, changingKeyCount, /* seed= */ 1);
+  }
+
+  /** Each iteration lasts for {@code recordReadTime} per record that the site has read in it. */
+  private static Response readChangingKeysBesideLargeReads(
+      Duration recordReadTime, int changingKeyCount, long seed) {
+    var busySite = new FakeSite(3, 1, 96, seed);
     busySite.areEpochsPaused = true; // The reads of one hold must share an epoch.
     List<String> largeKeys = IntStream.range(0, 60).mapToObj(index -> "large" + index).toList();
     Update.Builder notes = Update.builder().set("notes", "x".repeat(30_000));

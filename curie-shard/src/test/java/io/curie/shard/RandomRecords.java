@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.reflect.ClassPath;
 import io.curie.crdt.NumberSummary;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.Restriction;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
@@ -14,6 +15,8 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.raft.ReplicaState;
+import io.curie.shard.rpc.IndexRead;
+import io.curie.shard.rpc.ReplicaRequest;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -108,6 +111,10 @@ final class RandomRecords {
       case "VersionVector" -> VersionVector.EMPTY.with(random.nextInt(9), random.nextLong(1, 999));
       case "RecordKey" -> RecordKey.of("cases", "key" + random.nextInt(9));
       case "RecordContent" -> createRecordContent();
+      case "IndexRead" ->
+          new IndexRead(
+              (Restriction) createRecord(Restriction.class),
+              (ReplicaRequest) createRecord(ReplicaRequest.CountMatches.class));
       case "ReplicaState" -> createReplicaState();
       case "Suffix" -> new ReplicaState.Suffix(createReplicaState(), 0);
       case "Lineage" -> createDefaultInstance(rawType);

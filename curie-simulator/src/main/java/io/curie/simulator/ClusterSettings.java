@@ -107,6 +107,10 @@ record ClusterSettings(
     if (tuning.checkpointBytes() % 2 == 0) {
       tuning = tuning.withLargeSiteNodeCount(nodeCount + (tuning.backlogBytes() % 4 == 0 ? 1 : 0));
     }
+    // The load of a simulation is too low to start turns by itself.
+    if (tuning.changeFeedBytes() % 3 != 0) {
+      tuning = tuning.withQueryTurnMicros(500 << (tuning.retainedLogBytes() % 7));
+    }
     return new ClusterSettings(
         siteCount,
         nodeCount,

@@ -98,7 +98,7 @@ final class HealQueryTest {
   }
 
   @Test
-  void routedLookupsFindNewTermsFromTheAdmissionOn() {
+  void bundledLookupsFindNewTermsFromTheAdmissionOn() {
     int partitionCount = 28;
     editDuringSplit(7, partitionCount, false);
     startHeldTransfer();

@@ -54,7 +54,7 @@ final class LargeSiteBenchmark {
       cluster.getNodes(site).forEach(node -> node.setCpuSlowdown(Integer.parseInt(arguments[1])));
     }
     load.allowFailures();
-    load.setQueryRotation(true);
+    load.setVariant(RegistryLoad.Variant.JAVA);
     var benchmark = new LargeSiteBenchmark();
     cluster.getNetwork().addObserver(benchmark::recordMessage);
     for (String phase : List.of(arguments).subList(2, arguments.length)) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.crdt.Restriction;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.IdempotencyKey;
@@ -297,6 +298,7 @@ final class NonInterferenceTest {
               new Request.GetIndex(TABLE, choose(random, INDEXES)),
               new Request.ListIndexes(TABLE),
               new Request.GetTopology(),
+              new GetQuerySchedule(),
               new Request.Admin("erasure.status", Value.from(Map.of("table", TABLE, "key", key))));
       return requests.get(otherRequestCount++ % requests.size());
     }

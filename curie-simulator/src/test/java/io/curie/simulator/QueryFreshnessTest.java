@@ -2,13 +2,19 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.Restriction;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +90,44 @@ final class QueryFreshnessTest {
     assertThat(missedCount).as("queries that did not wait for the admission").isPositive();
   }
 
+  /**
+   * The index has no field {@code ward}, so these hits are right only if their records are read.
+   */
+  @Test
+  void lateAdmissionReturnsNoKeyThatHasLeftItsFilterOrRestriction() {
+    sites.update(1, causeKey, Update.builder().set("status", 0).set("ward", 0));
+    for (int round = 1; round <= 20; round++) {
+      sites.update(1, causeKey, Update.builder().set("ward", round));
+      awaitEffect(round);
+      List<Response> responses = new ArrayList<>();
+      if (round % 2 == 0) {
+        Where where = Where.equal("status", 0).andFilter(Where.equal("ward", round - 1));
+        responses.add(
+            readPage(
+                new Request.Query(Schema.TABLE, Schema.INDEX, where, Order.ANY, 10, null, null)));
+      } else {
+        var limit = new Restriction.Limit(FieldPath.of("ward"), List.of(Value.of(round - 1)));
+        Caller caller =
+            LocalCaller.NODE.withRestriction(new Restriction(List.of(limit), List.of()));
+        sites.cluster.submit(0, createQuery(0), caller, responses::add);
+        sites.cluster.awaitResponses();
+      }
+      assertThat(((Response.QueryPage) responses.getFirst()).keys()).isEmpty();
+    }
+  }
+
+  @Test
+  void lateAdmissionReturnsNoDeletedKey() {
+    for (int round = 1; round <= 10; round++) {
+      sites.update(1, causeKey, Update.builder().set("status", 0));
+      sites.runSeconds(1);
+      sites.delete(1, causeKey);
+      awaitEffect(round);
+
+      assertThat(readPage(createQuery(0)).keys()).isEmpty();
+    }
+  }
+
   @Test
   void timeOfAnAnswerPrecedesEachWriteThatItMisses() {
     sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(30_000_000));
@@ -107,11 +151,16 @@ final class QueryFreshnessTest {
   private long changeStatusAndAwaitEffect(int status) {
     sites.update(1, causeKey, Update.builder().set("status", status));
     long writeMillis = sites.cluster.getNodes(1).getFirst().getWallMillis();
+    awaitEffect(status);
+    return writeMillis;
+  }
+
+  private void awaitEffect(int status) {
     sites.update(1, effectKey, Update.builder().set("status", status));
     for (int attempt = 0; attempt < 2000; attempt++) {
       var record = sites.get(0, effectKey);
       if (record != null && record.fields().get("status").asLong() == status) {
-        return writeMillis;
+        return;
       }
       readPage(createQuery(-1));
     }

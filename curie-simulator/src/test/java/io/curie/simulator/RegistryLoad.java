@@ -3,20 +3,28 @@ package io.curie.simulator;
 import static io.curie.simulator.Schema.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.Restriction;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.QueryRotation;
+import io.curie.protocol.QuerySchedule;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.shard.gateway.Caller;
+import io.curie.shard.gateway.LocalCaller;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.IntStream;
 
 /** An open loop of the benchmark's registry mix on site 0. Site 1 writes as four sites would. */
@@ -40,6 +48,42 @@ final class RegistryLoad {
     COUNT
   }
 
+  /** How the clients differ from Java clients that send the benchmark's requests. */
+  enum Variant {
+    JAVA,
+    /** Queries and counts go to random nodes. */
+    RANDOM_QUERIES,
+    /** All requests go to random nodes, as over HTTP. */
+    HTTP,
+    /** Each client's wall clock is wrong by up to 30 ms. */
+    WRONG_CLOCKS,
+    /** Reads have a token that is limited to four of the five states. */
+    RESTRICTED,
+    /** Lookups return their records. */
+    LOOKUP_FIELDS,
+    /** The pages of a postcode are ordered by state. */
+    ORDERED,
+    /** Those pages have a range of three postcodes. */
+    RANGES,
+    /** Half of the ordered pages continue an earlier one. */
+    LATER_PAGES,
+    /** Lookups name five patients. */
+    IN_LISTS,
+    /** Lookups are replaced by multi-gets of ten keys. */
+    MULTI_GETS,
+    /** Each count has a random range of postcodes, and groups by postcode. */
+    GROUPED_COUNTS
+  }
+
+  private static final Caller RESTRICTED_CALLER =
+      LocalCaller.NODE.withRestriction(
+          new Restriction(
+              List.of(
+                  new Restriction.Limit(
+                      FieldPath.of("state"),
+                      IntStream.range(0, 4).<Value>mapToObj(Value::of).toList())),
+              List.of()));
+
   private final SimulatedCluster cluster;
   private final EventQueue events;
   private final RandomSource random;
@@ -48,7 +92,8 @@ final class RegistryLoad {
   private final List<QueryRotation> rotations = new ArrayList<>();
   private final int caseCount;
   private int nextCaseId;
-  private boolean rotatesQueries;
+  private final Queue<Request.Query> laterPages = new ArrayDeque<>();
+  private Variant variant = Variant.RANDOM_QUERIES;
   private boolean allowsFailures;
   private int failureCount;
 
@@ -67,11 +112,6 @@ final class RegistryLoad {
     for (int site = 0; site < 2; site++) {
       topologies.add((Topology) cluster.call(site, new Request.GetTopology()));
     }
-    Topology topology = topologies.getFirst();
-    int[] partitions = IntStream.range(0, topology.getPartitionCount()).toArray();
-    for (int client = 0; client < CLIENT_COUNT; client++) {
-      rotations.add(new QueryRotation(topology, partitions, random::nextInt));
-    }
     while (nextCaseId < caseCount) {
       createCase(0);
       if (nextCaseId % LOAD_BATCH_SIZE == 0) {
@@ -81,9 +121,20 @@ final class RegistryLoad {
     events.runFor(Duration.ofSeconds(2));
   }
 
-  /** Sends queries as the Java client does, instead of to random nodes. */
-  void setQueryRotation(boolean isEnabled) {
-    rotatesQueries = isEnabled;
+  /** Starts new clients of the kind {@code newVariant}. */
+  void setVariant(Variant newVariant) {
+    variant = newVariant;
+    topologies.set(0, (Topology) cluster.call(0, new Request.GetTopology()));
+    rotations.clear();
+    for (int client = 0; client < CLIENT_COUNT; client++) {
+      long errorMicros = variant == Variant.WRONG_CLOCKS ? random.nextInt(-30_000, 30_000) : 0;
+      rotations.add(new QueryRotation(getWallOffsetMicros() + errorMicros));
+    }
+  }
+
+  private long getWallOffsetMicros() {
+    return cluster.getNodes(0).getFirst().getWallMillis() * 1000
+        - events.getNowNanos() / 1_000_000 * 1000;
   }
 
   void allowFailures() {
@@ -114,7 +165,7 @@ final class RegistryLoad {
     int percentile = random.nextInt(100);
     int id = drawCaseId();
     SimulatedNode gateway = percentile < 76 ? null : selectGateway();
-    Where postcode = Where.equal("postcode", drawPostcode());
+    long postcodeNumber = drawPostcode();
     if (percentile < 20) {
       sendWrite(0);
       for (int site = 0; site < REMOTE_SITE_COUNT; site++) {
@@ -123,29 +174,95 @@ final class RegistryLoad {
     } else if (percentile < 76) {
       submit(0, findLeader(0, id), Operation.GET, new Request.Get(TABLE, getKey(id), null));
     } else if (percentile < 86) {
-      Where where = postcode.andEqual("state", 0);
-      submit(0, gateway, Operation.POSTCODE_PAGE, createQuery(POSTCODE_INDEX, where));
+      submit(0, gateway, Operation.POSTCODE_PAGE, createPostcodePage(postcodeNumber));
     } else if (percentile < 96) {
-      Where where = Where.equal("patient", id / 2);
-      submit(0, gateway, Operation.PATIENT_PAGE, createQuery(PATIENT_INDEX, where));
+      submit(0, gateway, Operation.PATIENT_PAGE, createLookup(id / 2));
     } else {
       // The 40 largest postcodes stand for the diseases.
-      Where where = percentile < 98 ? postcode : Where.equal("postcode", random.nextInt(1, 41));
-      submit(
-          0,
-          gateway,
-          Operation.COUNT,
-          new Request.Count(TABLE, POSTCODE_INDEX, where, FieldPath.of("state")));
+      long counted = percentile < 98 ? postcodeNumber : random.nextInt(1, 41);
+      submit(0, gateway, Operation.COUNT, createCount(counted));
     }
+  }
+
+  private Request createPostcodePage(long postcode) {
+    if (variant == Variant.LATER_PAGES && !laterPages.isEmpty()) {
+      return laterPages.remove();
+    }
+    return switch (variant) {
+      case ORDERED, LATER_PAGES ->
+          createQuery(POSTCODE_INDEX, Where.equal("postcode", postcode), Order.ASCENDING);
+      case RANGES ->
+          createQuery(
+              POSTCODE_INDEX,
+              Where.ALL.andRange("postcode", postcode, postcode + 3),
+              Order.ASCENDING);
+      default ->
+          createQuery(
+              POSTCODE_INDEX, Where.equal("postcode", postcode).andEqual("state", 0), Order.ANY);
+    };
+  }
+
+  private Request createLookup(int patient) {
+    Where where = Where.equal("patient", patient);
+    return switch (variant) {
+      case LOOKUP_FIELDS ->
+          new Request.Query(
+              TABLE,
+              PATIENT_INDEX,
+              where,
+              Order.ANY,
+              PAGE_SIZE,
+              null,
+              List.of(FieldPath.of("state")));
+      case IN_LISTS ->
+          createQuery(
+              PATIENT_INDEX,
+              Where.ALL.andIn("patient", IntStream.range(patient, patient + 5).boxed().toList()),
+              Order.ANY);
+      case MULTI_GETS ->
+          new Request.MultiGet(
+              TABLE,
+              IntStream.range(0, 10)
+                  .mapToObj(_ -> getKey(random.nextInt(caseCount)))
+                  .distinct()
+                  .toList(),
+              null);
+      default -> createQuery(PATIENT_INDEX, where, Order.ANY);
+    };
+  }
+
+  private Request createCount(long postcode) {
+    return variant == Variant.GROUPED_COUNTS
+        ? new Request.Count(
+            TABLE,
+            POSTCODE_INDEX,
+            Where.ALL.andRange("postcode", postcode, postcode + random.nextInt(2, 50)),
+            FieldPath.of("postcode"))
+        : new Request.Count(
+            TABLE, POSTCODE_INDEX, Where.equal("postcode", postcode), FieldPath.of("state"));
   }
 
   private SimulatedNode selectGateway() {
     List<SimulatedNode> nodes = cluster.getNodes(0);
-    if (nodes.size() < QueryRotation.MIN_NODE_COUNT || !rotatesQueries) {
+    if (variant == Variant.RANDOM_QUERIES || variant == Variant.HTTP) {
       return random.chooseElement(nodes);
     }
-    int partition = random.chooseElement(rotations).selectPartition(events.getNowNanos() / 1000);
-    return nodes.get(topologies.getFirst().leaderNodeIds()[partition]);
+    QueryRotation rotation = random.chooseElement(rotations);
+    long nowMicros = events.getNowNanos() / 1000;
+    if (rotation.startRefreshIfDue(nowMicros)) {
+      cluster.submit(
+          0,
+          new GetQuerySchedule(),
+          response -> {
+            if (response instanceof QuerySchedule schedule) {
+              rotation.updateSchedule(schedule, nowMicros, events.getNowNanos() / 1000);
+            }
+          });
+    }
+    int partition = rotation.selectPartition(nowMicros);
+    return partition < 0
+        ? random.chooseElement(nodes)
+        : nodes.get(topologies.getFirst().leaderNodeIds()[partition]);
   }
 
   private void sendWrite(int site) {
@@ -188,6 +305,9 @@ final class RegistryLoad {
   }
 
   private SimulatedNode findLeader(int site, int id) {
+    if (site == 0 && variant == Variant.HTTP) {
+      return random.chooseElement(cluster.getNodes(0));
+    }
     Topology topology = topologies.get(site);
     int partition = Partitioner.getPartition(TABLE, getKey(id), topology.getPartitionCount());
     return cluster.getNodes(site).get(topology.leaderNodeIds()[partition]);
@@ -198,7 +318,25 @@ final class RegistryLoad {
     cluster.submit(
         node,
         request,
+        variant == Variant.RESTRICTED && operation != Operation.WRITE
+            ? RESTRICTED_CALLER
+            : LocalCaller.NODE,
         response -> {
+          if (variant == Variant.LATER_PAGES
+              && request instanceof Request.Query query
+              && query.cursor() == null
+              && response instanceof Response.QueryPage page
+              && page.cursor() != null) {
+            laterPages.add(
+                new Request.Query(
+                    TABLE,
+                    query.index(),
+                    query.where(),
+                    query.order(),
+                    PAGE_SIZE,
+                    page.cursor(),
+                    null));
+          }
           if (response instanceof Response.Failure) {
             assertThat(allowsFailures).as("%s", response).isTrue();
             failureCount++;
@@ -210,8 +348,8 @@ final class RegistryLoad {
         });
   }
 
-  private static Request createQuery(String index, Where where) {
-    return new Request.Query(TABLE, index, where, Order.ANY, PAGE_SIZE, null, null);
+  private static Request createQuery(String index, Where where, Order order) {
+    return new Request.Query(TABLE, index, where, order, PAGE_SIZE, null, null);
   }
 
   private static String getKey(int id) {

@@ -1,13 +1,19 @@
 package io.curie.simulator;
 
+import com.google.common.base.Splitter;
 import com.sun.management.ThreadMXBean;
+import io.curie.protocol.GetQuerySchedule;
+import io.curie.protocol.QuerySchedule;
+import io.curie.protocol.Response;
 import io.curie.runtime.Address;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.RegistryLoad.Operation;
+import io.curie.simulator.RegistryLoad.Variant;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -24,15 +30,22 @@ final class RegistryMixBenchmark {
   /** As measured on processes with TLS. */
   private static final long FRAME_NANOS = 50_000;
 
-  private static final int CASE_COUNT = 100_000;
+  private static final int CASE_COUNT = Integer.getInteger("caseCount", 100_000);
   private static final int WARMUP_REQUESTS_PER_SECOND = 400;
   private static final Duration WARMUP = Duration.ofSeconds(4);
+
+  /** Long enough for the site to adapt its turn, and for the clients to learn it. */
+  private static final Duration SETTLING_TIME =
+      Duration.ofMillis(Long.getLong("settlingMillis", 1500));
+
   private static final Duration WINDOW = Duration.ofMillis(500);
 
   private RegistryMixBenchmark() {}
 
   /**
-   * The arguments are the nodes of a site, and one or more rates of requests per node and second.
+   * The arguments are the nodes of a site, and one or more windows. Each is a rate of requests per
+   * node and second, which {@code :VARIANT} may follow; see {@link Variant}. The argument {@code
+   * restart} restarts all nodes of the site, and waits 10 s.
    */
   static void main(String[] arguments) {
     int nodeCount = Integer.parseInt(arguments[0]);
@@ -50,21 +63,27 @@ final class RegistryMixBenchmark {
             /* hasUncachedData= */ false,
             Worker.LARGE_INPUT_BYTES);
     var cluster = new SimulatedCluster(1, settings);
-    cluster.setRecordCacheBytes(32 << 20); // It also sizes the term logs.
+    cluster.setRecordCacheBytes(32 << 20);
     var load = new RegistryLoad(cluster, CASE_COUNT);
+    load.setVariant(Variant.JAVA);
     load.sendRequests(nodeCount * WARMUP_REQUESTS_PER_SECOND, WARMUP);
     for (int index = 1; index < arguments.length; index++) {
-      for (boolean rotatesQueries : List.of(false, true)) {
-        System.out.printf("rate=%s rotates_queries=%b%n", arguments[index], rotatesQueries);
-        load.setQueryRotation(rotatesQueries);
-        measureWindow(cluster, load, nodeCount * Integer.parseInt(arguments[index]));
+      System.out.println(arguments[index]);
+      if (arguments[index].equals("restart")) {
+        cluster.getNodes(0).forEach(SimulatedNode::crash);
+        cluster.getNodes(0).forEach(SimulatedNode::start);
+        cluster.getEvents().runFor(Duration.ofSeconds(10).minus(SETTLING_TIME));
+        continue;
       }
+      List<String> parts = Splitter.on(':').splitToList(arguments[index]);
+      load.setVariant(parts.size() > 1 ? Variant.valueOf(parts.get(1)) : Variant.JAVA);
+      measureWindow(cluster, load, nodeCount * Integer.parseInt(parts.getFirst()));
     }
   }
 
   private static void measureWindow(
       SimulatedCluster cluster, RegistryLoad load, int requestsPerSecond) {
-    load.sendRequests(requestsPerSecond, WINDOW.dividedBy(5));
+    load.sendRequests(requestsPerSecond, SETTLING_TIME);
 
     Map<String, Integer> messageCounts = new TreeMap<>();
     Map<Integer, Integer> receivedCounts = new TreeMap<>();
@@ -95,9 +114,14 @@ final class RegistryMixBenchmark {
     load.sendRequests(requestsPerSecond, WINDOW);
 
     observerRemover.run();
+    var schedules = new ArrayList<Response>();
+    cluster.submit(0, new GetQuerySchedule(), schedules::add);
+    cluster.getEvents().runFor(Duration.ofMillis(100));
+    int turnMicros = ((QuerySchedule) schedules.getFirst()).turnMicros();
     double requestCount = requestsPerSecond * WINDOW.toMillis() / 1e3;
     System.out.printf(
-        "cpu_micros=%.0f allocated_bytes=%.0f busiest_receiver_ratio=%.2f%n",
+        "turn_micros=%d cpu_micros=%.0f allocated_bytes=%.0f busiest_receiver_ratio=%.2f%n",
+        turnMicros,
         (threads.getCurrentThreadCpuTime() - startNanos) / 1e3 / requestCount,
         (threads.getCurrentThreadAllocatedBytes() - startBytes) / requestCount,
         Collections.max(receivedCounts.values())

@@ -38,7 +38,7 @@ final class Stages {
               "GroupReplica.saveState",
               "PartitionState.save"),
           new Rule("metrics", "MetricsScraper"),
-          new Rule("term_log", "TermLog"),
+          new Rule("term_filter", "TermFilter"),
           new Rule("postings", "IndexStore.apply", "PostingTree.apply"),
           new Rule("terms", "PostingChanges.compute"),
           new Rule(
@@ -74,7 +74,7 @@ final class Stages {
               "Query(Executor|Service)",
               "PageRead",
               "MovedKeys",
-              "TermRouter"),
+              "Bundle"),
           new Rule("audit", "Audit"),
           new Rule(
               "client_codec",

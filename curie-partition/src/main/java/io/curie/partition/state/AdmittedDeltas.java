@@ -264,6 +264,15 @@ final class AdmittedDeltas {
     return deltasByKey.keySet().stream().limit(limit).toList();
   }
 
+  /**
+   * Returns false only if no unmerged delta changes a field of {@code key} in {@code fieldMask}.
+   */
+  boolean mayChangeFields(RecordKey key, long fieldMask) {
+    return contains(key)
+        && (getDeltas(key).stream().anyMatch(delta -> (delta.getFieldMask() & fieldMask) != 0)
+            || unloaded.containsKey(key));
+  }
+
   List<Delta> getDeltas(RecordKey key) {
     return deltasByKey.getOrDefault(key, List.of());
   }

@@ -288,6 +288,13 @@ public final class PartitionState implements PartitionView {
         || (key == null ? deltas.hasUnapplied() : deltas.mayHaveStaged(key));
   }
 
+  /** Like {@link #mayHavePendingChange}, for the fields in {@code fieldMask}. */
+  public boolean mayHavePendingFields(RecordKey key, long fieldMask) {
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        || deltas.mayHaveStagedFields(key, fieldMask)
+        || admittedDeltas.mayChangeFields(key, fieldMask);
+  }
+
   public boolean mayHavePendingChange(RecordKey key) {
     return mayHaveStagedChange(key) || admittedDeltas.contains(key);
   }

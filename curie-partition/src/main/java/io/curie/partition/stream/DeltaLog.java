@@ -58,6 +58,8 @@ public final class DeltaLog implements DeltaLogView {
   /** Staged entries per key hash. Only the entries beyond {@link #uncounted} are included. */
   private final int[] unappliedCounts = new int[KEY_BUCKET_COUNT];
 
+  private final Map<Integer, StagedKeys> stagedKeysByActor = new TreeMap<>();
+
   /** A sample of the entries that follow {@link #gapEnd}. It is not saved. */
   private KeySketch keysBeyondGap = new KeySketch();
 
@@ -130,10 +132,13 @@ public final class DeltaLog implements DeltaLogView {
     }
     // No epoch admits these before closeGap, which resets the counts.
     boolean isBeyondGap = getStagedSequence(run.actor()) < gapEnd.get(run.actor());
+    StagedKeys stagedKeys = stagedKeysByActor.computeIfAbsent(run.actor(), _ -> new StagedKeys());
+    long appliedSequence = appliedSequences.get(run.actor());
     for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
       byte[] entry = run.entries().get((int) index);
       log.append(run.firstSequence() + index, entry);
       RecordKey key = StreamEntry.readKey(new ByteReader(entry));
+      stagedKeys.addEntry(run.firstSequence() + index, key.hashCode(), appliedSequence);
       if (!isBeyondGap) {
         countUnapplied(key);
       }
@@ -163,6 +168,34 @@ public final class DeltaLog implements DeltaLogView {
   @Override
   public boolean mayHaveStaged(RecordKey key) {
     return unappliedCounts[getBucket(key)] != 0 || hasUncounted;
+  }
+
+  /** Returns false only if no staged entry changes a field of {@code key} in {@code fieldMask}. */
+  public boolean mayHaveStagedFields(RecordKey key, long fieldMask) {
+    if (!mayHaveStaged(key)) {
+      return false;
+    }
+    for (int actor : logActors) {
+      long applied = appliedSequences.get(actor);
+      long staged = getStagedSequence(actor);
+      StagedKeys keys = stagedKeysByActor.get(actor);
+      if (staged > applied
+          && (keys == null
+              || keys.mayChangeFields(
+                  applied,
+                  staged,
+                  key.hashCode(),
+                  fieldMask,
+                  sequence -> readFieldMask(new Dot(actor, sequence))))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long readFieldMask(Dot dot) {
+    Delta delta = readDelta(dot);
+    return delta.isHistory() ? 0 : delta.getFieldMask();
   }
 
   /**
@@ -519,6 +552,7 @@ public final class DeltaLog implements DeltaLogView {
    */
   private void resetCounts() {
     Arrays.fill(unappliedCounts, 0);
+    stagedKeysByActor.clear();
     unappliedCount = 0;
     uncounted = VersionVector.EMPTY;
     logs.forEach((actor, log) -> uncounted = uncounted.with(actor, log.getLastSequence()));

@@ -9,6 +9,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.HistoryPage;
 import io.curie.protocol.Limits;
+import io.curie.protocol.QuerySchedule;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -239,6 +240,7 @@ final class AuditEvents {
           Response.SnapshotInfo _,
           Response.Admin _,
           Response.Binary _,
+          QuerySchedule _,
           Topology _ ->
           List.of();
       case null -> List.of();

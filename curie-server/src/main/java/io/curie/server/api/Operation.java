@@ -2,6 +2,7 @@ package io.curie.server.api;
 
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.AttributedWrite;
+import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.RevertJob;
@@ -78,6 +79,7 @@ enum Operation {
           Request.ListTables _,
           Request.GetIndex _,
           Request.ListIndexes _,
+          GetQuerySchedule _,
           Request.GetTopology _ ->
           DESCRIBE;
       case SnapshotRequest.Open _, SnapshotRequest.Close _ -> SNAPSHOT;

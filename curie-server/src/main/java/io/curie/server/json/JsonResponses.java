@@ -7,6 +7,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.FieldType;
 import io.curie.protocol.HistoryPage;
+import io.curie.protocol.QuerySchedule;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
@@ -136,7 +137,7 @@ public final class JsonResponses {
                 json.writeStringField("name", index.name());
                 writeMembers(index);
               });
-      case Response.Admin _, Response.Binary _, Topology _ ->
+      case Response.Admin _, Response.Binary _, Topology _, QuerySchedule _ ->
           throw new IllegalArgumentException(
               response.getClass().getSimpleName() + " has no JSON members");
     }

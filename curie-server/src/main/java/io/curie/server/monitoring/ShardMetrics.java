@@ -102,13 +102,21 @@ public final class ShardMetrics {
         "Raft entries written to the logs",
         ShardStatistics::loggedEntryCount);
     addTotal(
-        "curie_term_routes_total",
-        "Lookups of selective terms that the node's directories have routed",
-        statistics -> statistics.termDirectory().routeCount());
+        "curie_query_bundles_total",
+        "Bundles of index reads that the node has sent",
+        statistics -> statistics.bundles().bundleCount());
     addTotal(
-        "curie_term_routed_partitions_total",
-        "Partitions that those lookups had to ask",
-        statistics -> statistics.termDirectory().routedPartitionCount());
+        "curie_bundled_reads_total",
+        "Index reads in those bundles",
+        statistics -> statistics.bundles().bundledReadCount());
+    addTotal(
+        "curie_forwarded_reads_total",
+        "Index reads that the node has passed to the shard whose turn it was",
+        statistics -> statistics.bundles().forwardedReadCount());
+    addTotal(
+        "curie_deferred_reads_total",
+        "Parts of bundled reads that needed a call of their own",
+        statistics -> statistics.bundles().deferredPartCount());
   }
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */

@@ -5,6 +5,7 @@ import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.ReadHistory;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response.Failure;
@@ -62,6 +63,7 @@ public final class AccessPolicy {
           Request.GetIndex _,
           Request.ListIndexes _,
           Request.GetTopology _,
+          GetQuerySchedule _,
           SnapshotRequest.Open _,
           SnapshotRequest.Close _ ->
           null;

@@ -1,6 +1,7 @@
 package io.curie.shard.query;
 
 import com.google.common.hash.Hashing;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.IndexPrefix;
 import io.curie.records.IndexPrefixCodec;
@@ -43,8 +44,10 @@ final class FanOutCache {
     }
   }
 
-  Entry getEntry(PageSource.Matches source, int limit) {
+  /** A {@code restriction} changes how many shards a page needs, so it has its own entries. */
+  Entry getEntry(PageSource.Matches source, int limit, Restriction restriction) {
     var key = new ByteWriter(256).writeInt(limit);
+    restriction.encode(key);
     IndexPrefixCodec.encode(IndexPrefix.of(source.index(), source.where()), key);
     long prefixHash = computeHash(key);
     PageSourceCodec.encode(source, key);

@@ -5,8 +5,6 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.records.TermSavepoint;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.Scatter.Part;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -41,18 +39,5 @@ record GroupSavepoints(List<TermSavepoint> savepoints, int site, @Fixed long dig
 
   boolean isPending() {
     return savepoints.isEmpty();
-  }
-
-  /** Returns the savepoints of {@code subset} of {@code group}, or none while they are pending. */
-  List<TermSavepoint> selectSavepoints(BitSet group, BitSet subset) {
-    List<TermSavepoint> selected = new ArrayList<>();
-    int partition = -1;
-    for (TermSavepoint savepoint : savepoints) {
-      partition = group.nextSetBit(partition + 1);
-      if (subset.get(partition)) {
-        selected.add(savepoint);
-      }
-    }
-    return selected;
   }
 }

@@ -8,13 +8,15 @@ import io.curie.protocol.Response.Failure;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexQuery;
+import io.curie.shard.bundle.QueryBundler;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
-import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.Scatter.Part;
+import io.curie.shard.rpc.Scatter.PartConsumer;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +95,6 @@ final class PageRead {
   private static final int MAX_SKIPPING_ROUND_COUNT = 16;
 
   private static final Duration MAX_RESTRICTED_SKIPPING = Duration.ofSeconds(1);
-  private static final int SPARE_DEVIATION_COUNT = 3;
   private static final byte[] NO_TERM = {};
 
   /** A longer term is dropped from its row, because the reservation does not cover it. */
@@ -110,6 +111,7 @@ final class PageRead {
   private BitSet current;
   private @Nullable IndexHit position;
   private @Nullable GroupSavepoints savepoints;
+  private @Nullable QueryBundler bundler;
   private boolean tracksTerms;
 
   /** Whether an earlier page has listed keys of the {@link #current} group. */
@@ -163,6 +165,11 @@ final class PageRead {
     savepoints = isGroupResumed ? cursorSavepoints : GroupSavepoints.PENDING;
   }
 
+  /** Runs the rounds through {@code queryBundler}. The source must be an index. */
+  void bundleRounds(QueryBundler queryBundler) {
+    bundler = queryBundler;
+  }
+
   void startRound() {
     if (current.isEmpty()) {
       current = selectGroup();
@@ -175,33 +182,52 @@ final class PageRead {
     }
     // One row beyond the limit shows whether the page is the last.
     int rowCount = parameters.limit() + 1 - rows.size();
-    IndexHit after = position;
-    Scatter.start(
-        siteClient,
-        reservation,
-        current,
-        ReplicaReply.Page.class,
-        subset ->
-            new ReplicaRequest.ReadPage(
-                subset,
-                parameters.source(),
-                after,
-                getPartRowCount(rowCount, subset),
-                parameters.includesRecords(),
-                parameters.fields(),
-                parameters.omitsContext(),
-                parameters.minEpoch(),
-                savepoints == null ? null : savepoints.selectSavepoints(current, subset)),
-        this::verifyParts,
+    var request =
+        new ReadPage(
+            current,
+            parameters.source(),
+            position,
+            rowCount,
+            parameters.includesRecords(),
+            parameters.fields(),
+            parameters.omitsContext(),
+            parameters.minEpoch(),
+            savepoints == null ? null : savepoints.savepoints());
+    List<Part<ReplicaReply.Page>> parts = new ArrayList<>();
+    PartConsumer<ReplicaReply.Page> onPart =
+        part -> {
+          parts.add(part);
+          return reservation.tryAdd(part.reply().getSizeBytes());
+        };
+    Runnable onParts = () -> verifyParts(parts);
+    Consumer<Failure> onRoundFailure =
         failure -> {
-          if (failure.equals(IndexQuery.HISTORY_MISSING)) {
-            restartGroup();
-          } else if (failure.equals(IndexQuery.STEP_LIMIT_EXCEEDED) && !isGroupResumed) {
-            onFailure.accept(TOO_MANY_CHANGES);
-          } else {
-            onFailure.accept(failure);
-          }
-        });
+          parts.clear(); // Pending calls still refer to the list.
+          handleFailure(failure);
+        };
+    if (bundler == null) {
+      Scatter.consume(
+          siteClient,
+          current,
+          ReplicaReply.Page.class,
+          request::narrowTo,
+          onPart,
+          onParts,
+          onRoundFailure);
+    } else {
+      bundler.consume(
+          siteClient, request, ReplicaReply.Page.class, onPart, onParts, onRoundFailure);
+    }
+  }
+
+  private void handleFailure(Failure failure) {
+    if (failure.equals(IndexQuery.HISTORY_MISSING)) {
+      restartGroup();
+    } else if (failure.equals(IndexQuery.STEP_LIMIT_EXCEEDED) && !isGroupResumed) {
+      onFailure.accept(TOO_MANY_CHANGES);
+    } else {
+      onFailure.accept(failure);
+    }
   }
 
   private int getSite() {
@@ -211,6 +237,9 @@ final class PageRead {
   private void verifyParts(List<Part<ReplicaReply.Page>> parts) {
     if (savepoints != null && savepoints.isPending()) {
       savepoints = GroupSavepoints.fromParts(parts, getSite());
+      // The other partitions have no savepoint, and no key that matches throughout.
+      current = new BitSet();
+      parts.forEach(part -> current.or(part.partitions()));
     }
     if (savepoints != null && savepoints.digest() != GroupSavepoints.computeDigest(parts)) {
       restartGroup();
@@ -232,18 +261,6 @@ final class PageRead {
     savepoints = GroupSavepoints.PENDING;
     reservation.shrinkTo(sizeBytes);
     startRound();
-  }
-
-  /**
-   * Keys are hashed to partitions, so a shard's share of the next {@code rowCount} rows of an
-   * ordered read is binomial. A shard that has more than it was asked for costs another round.
-   */
-  private int getPartRowCount(int rowCount, BitSet subset) {
-    if (order == HitOrder.UNORDERED) {
-      return rowCount;
-    }
-    double mean = (double) rowCount * subset.cardinality() / current.cardinality();
-    return Math.min(rowCount, (int) (mean + SPARE_DEVIATION_COUNT * Math.sqrt(mean)) + 3);
   }
 
   /**
@@ -281,7 +298,7 @@ final class PageRead {
   private int estimateFanOut(int rowCount) {
     double rowsPerShard = (double) Math.max(1, receivedRowCount) / Math.max(1, visitedShardCount);
     // Both the visited shards and the next ones are samples.
-    double requiredCount = rowCount + SPARE_DEVIATION_COUNT * Math.sqrt(2.0 * rowCount);
+    double requiredCount = rowCount + ReadPage.SPARE_DEVIATION_COUNT * Math.sqrt(2.0 * rowCount);
     return rowsPerShard >= rowCount
         ? 1
         : (int)

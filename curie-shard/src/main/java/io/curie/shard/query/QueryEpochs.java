@@ -7,7 +7,6 @@ import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,17 +23,6 @@ final class QueryEpochs {
 
   /** The argument of {@link Partition#awaitEpoch}, and the times that an answer then includes. */
   record Bound(long minEpoch, List<Long> asOfMillis) {
-    /**
-     * Returns this bound for an answer that also relies on information as of {@code otherMillis}.
-     */
-    Bound limitAsOf(List<Long> otherMillis) {
-      return new Bound(
-          minEpoch,
-          IntStream.range(0, Math.min(asOfMillis.size(), otherMillis.size()))
-              .mapToObj(site -> Math.min(asOfMillis.get(site), otherMillis.get(site)))
-              .toList());
-    }
-
     static Bound createCurrent(EpochService epochs) {
       return new Bound(Partition.CURRENT_EPOCH, epochs.getAsOfMillis());
     }

@@ -9,15 +9,16 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.QuerySchedule;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Where;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
+import io.curie.shard.bundle.QueryBundler;
 import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.query.QueryEpochs.Bound;
-import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.PageSourceCodec;
@@ -52,26 +53,24 @@ public final class QueryService {
   }
 
   private final ReplicaSelector selector;
-  private final int largeSiteNodeCount;
   private final Function<List<Long>, Map<String, Long>> siteNamer;
   private final QueryEpochs epochs;
 
   private final SiteCounter counter;
-  private final TermRouter router;
+  private final QueryBundler bundler;
   private final FanOutCache fanOuts = new FanOutCache();
   private @Nullable List<Long> namedTimes;
   private Map<String, Long> timesBySiteName = Map.of();
 
   public QueryService(
-      SiteClient siteClient, EpochService epochs, SiteCounter counter, TermRouter router) {
+      SiteClient siteClient, EpochService epochs, SiteCounter counter, QueryBundler bundler) {
 
     selector = siteClient.selector();
-    largeSiteNodeCount = siteClient.environment().tuning().largeSiteNodeCount();
     siteNamer = siteClient::nameOtherSites;
     this.epochs = new QueryEpochs(siteClient, epochs);
 
     this.counter = counter;
-    this.router = router;
+    this.bundler = bundler;
   }
 
   public void query(
@@ -87,28 +86,13 @@ public final class QueryService {
       throw INDEX_REPLACED.toException();
     }
     request.where().resolve(index.fields());
-    Bound bound = selectBound(context, context.allowsStaleness());
-    if (request.cursor() == null
-        && context.allowsStaleness()
-        && isLargeSite()
-        && router.isSelective(index, request.where())) {
-      findRoute(
-          index,
-          request.where(),
-          route ->
-              readMatches(
-                  index,
-                  request,
-                  route.partitions(),
-                  bound.limitAsOf(route.asOfMillis()),
-                  context,
-                  callback),
-          context,
-          callback);
-    } else {
-      readMatches(
-          index, request, context.getSiteClient().getAllPartitions(), bound, context, callback);
-    }
+    bundler.recordQuery();
+    readMatches(index, request, selectBound(context), context, callback);
+  }
+
+  /** Returns the turns in which clients should send their queries. */
+  public QuerySchedule getSchedule() {
+    return bundler.getSchedule();
   }
 
   /** Returns whether the cursor of {@code request} came from a query of {@code index}. */
@@ -166,19 +150,16 @@ public final class QueryService {
   private void readMatches(
       IndexDefinition index,
       Request.Query request,
-      BitSet partitions,
       Bound bound,
       RequestContext context,
       Consumer<Response> callback) {
     HitOrder order = getHitOrder(request);
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
-    boolean isRouted =
-        partitions.cardinality() < context.getSiteClient().environment().cluster().partitionCount();
     FanOutCache.Entry cached =
-        isRouted || order != HitOrder.UNORDERED || selector.getCoverSize() == 1
+        order != HitOrder.UNORDERED || selector.getCoverSize() == 1
             ? null
-            : selectFanOutCache(context).getEntry(source, request.limit());
+            : fanOuts.getEntry(source, request.limit(), context.getSiteClient().restriction());
     int fanOut = cached == null ? Integer.MAX_VALUE : cached.getFanOut();
     readPage(
         new PageRead.Parameters(
@@ -190,7 +171,7 @@ public final class QueryService {
             bound.minEpoch(),
             fanOut),
         unwrapCursor(index, request, context),
-        partitions,
+        context.getSiteClient().getAllPartitions(),
         context,
         callback,
         (page, cursor) -> {
@@ -204,10 +185,6 @@ public final class QueryService {
           if (request.cursor() == null && cached != null) {
             cached.recordFanOut(page.fanOut());
           }
-          if (request.cursor() == null && isLargeSite() && seesAllRecords(context)) {
-            router.recordResult(
-                index, request.where(), cursor == null ? page.rows().size() : Long.MAX_VALUE);
-          }
           return new Response.QueryPage(
               getKeys(page),
               includesRecords ? getRecords(page) : null,
@@ -215,13 +192,6 @@ public final class QueryService {
               /* indexing= */ false,
               nameSites(bound.asOfMillis()));
         });
-  }
-
-  /** A restriction or a snapshot changes how many partitions a page needs. */
-  private FanOutCache selectFanOutCache(RequestContext context) {
-    return context.getRestriction().isEmpty() && context.getSnapshot() == null
-        ? fanOuts
-        : new FanOutCache();
   }
 
   public void scan(Request.Scan request, RequestContext context, Consumer<Response> callback) {
@@ -262,60 +232,31 @@ public final class QueryService {
     var query =
         new CountQuery(index, request.where(), request.groupings(), request.aggregatedField());
     Consumer<ReplicaReply> onReply =
-        reply -> callback.accept(createResponse(context, query, request.topCount(), reply));
-    Bound bound = selectBound(context, context.allowsStaleness());
+        reply -> callback.accept(createResponse(query, request.topCount(), reply));
+    Bound bound = selectBound(context);
     SiteClient client = context.createCancellableClient();
-    if (!context.allowsStaleness() || !isLargeSite() || !seesAllRecords(context)) {
-      SiteCounter.count(client, query, context.getSiteClient().getAllPartitions(), bound, onReply);
-    } else if (router.isSelective(index, request.where())) {
-      findRoute(
-          index,
-          request.where(),
-          route ->
-              SiteCounter.count(
-                  client, query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
-          context,
-          callback);
-    } else {
-      epochs.findCatchUpEpoch(
-          catchUpEpoch -> {
-            if (catchUpEpoch == null) {
-              SiteCounter.count(
-                  client, query, context.getSiteClient().getAllPartitions(), bound, onReply);
-            } else {
-              counter.countShared(
-                  new ReplicaRequest.CountSite(query, catchUpEpoch), client.isCancelled(), onReply);
-            }
-          });
+    bundler.recordQuery();
+    if (!context.allowsStaleness()
+        || !selector.isLargeSite()
+        || !seesAllRecords(context)
+        || !counter.recordRequest(query)) {
+      counter.count(client, query, bound, onReply);
+      return;
     }
-  }
-
-  private void findRoute(
-      IndexDefinition index,
-      Where where,
-      Consumer<ReplicaReply.Route> onRoute,
-      RequestContext context,
-      Consumer<Response> callback) {
     epochs.findCatchUpEpoch(
         catchUpEpoch -> {
           if (catchUpEpoch == null) {
-            onRoute.accept(
-                new ReplicaReply.Route(
-                    context.getSiteClient().getAllPartitions(),
-                    selectBound(context, false).asOfMillis()));
+            counter.count(client, query, bound, onReply);
           } else {
-            router.findRoute(index, where, catchUpEpoch, onRoute, callback);
+            counter.countShared(
+                new ReplicaRequest.CountSite(query, catchUpEpoch), client.isCancelled(), onReply);
           }
         });
   }
 
-  private Response createResponse(
-      RequestContext context, CountQuery query, int topCount, ReplicaReply reply) {
+  private Response createResponse(CountQuery query, int topCount, ReplicaReply reply) {
     if (!(reply instanceof ReplicaReply.SiteCounts(var counts, List<Long> asOfMillis, _))) {
       return ((ReplicaReply.Failed) reply).failure();
-    }
-    if (isLargeSite() && seesAllRecords(context)) {
-      router.recordResult(query.index(), query.where(), counts.total());
     }
     List<ReplicaReply.Group> selected = counts.groups();
     if (topCount > 0) {
@@ -348,21 +289,16 @@ public final class QueryService {
     }
   }
 
-  private Bound selectBound(RequestContext context, boolean allowsStaleness) {
+  private Bound selectBound(RequestContext context) {
     SnapshotRef snapshot = context.getSnapshot();
     return snapshot == null
-        ? epochs.selectBound(allowsStaleness)
+        ? epochs.selectBound(context.allowsStaleness())
         : new Bound(Partition.CURRENT_EPOCH, snapshot.asOfMillis());
   }
 
   /** Other requests can share only results that no restriction has filtered. */
   private static boolean seesAllRecords(RequestContext context) {
     return !context.getSiteClient().restriction().limitsRecords();
-  }
-
-  /** A smaller site covers all partitions with two nodes, so routing would save no call. */
-  private boolean isLargeSite() {
-    return selector.getNodeCount() >= largeSiteNodeCount;
   }
 
   /**
@@ -408,6 +344,9 @@ public final class QueryService {
         && context.getSnapshot() == null
         && where.countFixedFields(index.fields()) < index.fields().size()) {
       read.trackTerms(savepoints);
+    }
+    if (source instanceof PageSource.Matches) {
+      read.bundleRounds(bundler);
     }
     read.startRound();
   }

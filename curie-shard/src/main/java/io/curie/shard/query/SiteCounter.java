@@ -7,7 +7,9 @@ import io.curie.crdt.NumberSummary;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Where;
 import io.curie.records.GroupCounts;
+import io.curie.shard.bundle.QueryBundler;
 import io.curie.shard.query.QueryEpochs.Bound;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.CountQueryCodec;
@@ -16,11 +18,9 @@ import io.curie.shard.rpc.ReplicaReply.Counts;
 import io.curie.shard.rpc.ReplicaReply.SiteCounts;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
-import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class SiteCounter {
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final int MAX_ENTRY_BYTES = 8192;
+
+  private static final int RECENT_SLOT_COUNT = 4096;
+
+  /** A count that repeats at one gateway within this time is frequent enough to be shared. */
+  private static final Duration REPETITION_INTERVAL = Duration.ofSeconds(5);
 
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -94,37 +99,60 @@ public final class SiteCounter {
 
   private final SiteClient siteClient;
   private final EpochService epochs;
+  private final QueryBundler bundler;
+
+  /** The hashes of recent simple counts, direct-mapped, and the times at which they expire. */
+  private final long[] recentHashes = new long[RECENT_SLOT_COUNT];
+
+  private final long[] recentExpiryNanos = new long[RECENT_SLOT_COUNT];
 
   /** Roughly in the order of expiry. */
   private final SequencedMap<HashCode, Entry> entries = new LinkedHashMap<>();
 
-  public SiteCounter(SiteClient siteClient, EpochService epochs) {
+  public SiteCounter(SiteClient siteClient, EpochService epochs, QueryBundler bundler) {
+    this.bundler = bundler;
     this.siteClient = siteClient;
     this.epochs = epochs;
   }
 
-  /**
-   * Counts in {@code partitions} through {@code client}; calls back with {@link SiteCounts} or a
-   * failure.
-   */
-  static void count(
-      SiteClient client,
-      CountQuery query,
-      BitSet partitions,
-      Bound bound,
-      Consumer<ReplicaReply> callback) {
+  /** Counts through {@code client}; calls back with {@link SiteCounts} or a failure. */
+  void count(SiteClient client, CountQuery query, Bound bound, Consumer<ReplicaReply> callback) {
     var sum = new Sum(bound.asOfMillis(), client.replies().createBoundedReservation(), callback);
-    Scatter.consume(
+    bundler.consume(
         client,
-        partitions,
+        new ReplicaRequest.CountMatches(client.getAllPartitions(), query, bound.minEpoch()),
         Counts.class,
-        subset -> new ReplicaRequest.CountMatches(subset, query, bound.minEpoch()),
         part -> sum.add(part.reply()),
         sum::complete,
         failure -> sum.respond(new ReplicaReply.Failed(failure)));
   }
 
-  /** Like {@link #count} in all partitions, but may share the result with other requests. */
+  /**
+   * Records a request for {@code query}, and returns whether to share its result. A simple count,
+   * such as that of one patient, is cheaper in a bundle than a call for a result that nobody has.
+   */
+  boolean recordRequest(CountQuery query) {
+    Where where = query.where();
+    int fixedFieldCount = where.countFixedFields(query.index().fields());
+    if (fixedFieldCount == 0
+        || fixedFieldCount < where.conditions().size()
+        || where.hasFilter()
+        || query.aggregatedField() != null) {
+      return true;
+    }
+    var writer = new ByteWriter(128);
+    CountQueryCodec.encode(query, writer);
+    long hash =
+        Hashing.farmHashFingerprint64().hashBytes(writer.array(), 0, writer.size()).asLong();
+    int slot = Math.floorMod(hash, RECENT_SLOT_COUNT);
+    boolean isRepeated =
+        recentHashes[slot] == hash && !siteClient.hasPassed(recentExpiryNanos[slot]);
+    recentHashes[slot] = hash;
+    recentExpiryNanos[slot] = siteClient.getDeadlineNanos(REPETITION_INTERVAL);
+    return isRepeated;
+  }
+
+  /** Like {@link #count}, but may share the result with other requests. */
   void countShared(
       ReplicaRequest.CountSite request,
       BooleanSupplier isCancelled,
@@ -167,6 +195,11 @@ public final class SiteCounter {
     }
   }
 
+  /** Returns the route for a count or lookup of format version 5: all partitions. */
+  public ReplicaReply createFullRoute() {
+    return new ReplicaReply.Route(siteClient.getAllPartitions(), epochs.getAsOfMillis());
+  }
+
   /** A count is cancelled once all of its requests are. */
   private void startOrJoin(HashCode key, CountQuery query, Waiter first) {
     if (joinEntry(key, first)) {
@@ -179,7 +212,6 @@ public final class SiteCounter {
         siteClient.withCancellation(
             () -> entry.waiters.stream().allMatch(each -> each.isCancelled().getAsBoolean())),
         query,
-        siteClient.getAllPartitions(),
         Bound.createCurrent(epochs),
         reply -> {
           entries.remove(key, entry);

@@ -43,8 +43,18 @@ public final class IndexTaskRunner {
   private static final int MAX_WAITING_COUNT = 256;
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** What a request reads; see {@link ReadBatcher#await} for {@code minEpoch}. */
-  record Selection(IndexDefinition index, Where where, BitSet partitions, long minEpoch) {}
+  /**
+   * What a request reads.
+   *
+   * @param minEpoch see {@link ReadBatcher#await}
+   * @param bundleReplicas see {@link ReplicaCall#findBundleReplicas}
+   */
+  record Selection(
+      IndexDefinition index,
+      Where where,
+      BitSet partitions,
+      long minEpoch,
+      @Nullable Replicas bundleReplicas) {}
 
   /**
    * A complete and closed task.
@@ -92,6 +102,10 @@ public final class IndexTaskRunner {
     var run = new Run<>(selection, starter, isCancelled, onFailure, onComplete);
     if (isDefined(selection.index())) {
       run.awaitReplicas();
+      return;
+    }
+    if (selection.bundleReplicas() != null) {
+      onFailure.accept(new ReplicaReply.Deferred());
       return;
     }
     catalogs.refresh(
@@ -155,7 +169,12 @@ public final class IndexTaskRunner {
     }
 
     void awaitReplicas() {
-      readBatcher.await(selection.partitions(), selection.minEpoch(), onFailure, this::start);
+      Replicas bundleReplicas = selection.bundleReplicas();
+      if (bundleReplicas == null) {
+        readBatcher.await(selection.partitions(), selection.minEpoch(), onFailure, this::start);
+      } else {
+        start(bundleReplicas);
+      }
     }
 
     void start(Replicas replicas) {
@@ -166,6 +185,11 @@ public final class IndexTaskRunner {
       }
       Result<T> result = reader.tryRead(() -> runFirstStep(replicas), () -> start(replicas));
       if (result == null) {
+        return;
+      }
+      if (result.isDelayed() && selection.bundleReplicas() != null) {
+        result.task().close();
+        onFailure.accept(new ReplicaReply.Deferred());
         return;
       }
       snapshotBytes = result.query().getSnapshotBytes();

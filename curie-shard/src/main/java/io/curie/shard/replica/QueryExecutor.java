@@ -2,6 +2,7 @@ package io.curie.shard.replica;
 
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.RecordAccess;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
@@ -78,6 +79,11 @@ public final class QueryExecutor {
         snapshots, scheduler, readBatcher, indexTasks, recordExecutor, limits, random);
   }
 
+  /** Returns a reservation for replies that wait for others. */
+  Reservation createReservation() {
+    return indexTasks.createReservation();
+  }
+
   public void readPage(ReadPage request, RecordRenderer renderer, ReplicaCall call) {
     BitSet partitions = request.partitions();
     switch (request.source()) {
@@ -101,7 +107,12 @@ public final class QueryExecutor {
     CountQuery query = request.query();
     RecordAccess access = renderer.findRecordLimit();
     indexTasks.runTask(
-        new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
+        new Selection(
+            query.index(),
+            query.where(),
+            request.partitions(),
+            request.minEpoch(),
+            call.findBundleReplicas()),
         indexQuery ->
             indexQuery.startCount(query.groupings(), query.aggregatedField(), access, random),
         call::isCancelled,
@@ -219,19 +230,28 @@ public final class QueryExecutor {
       int maxLimit = readsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
 
       indexTasks.runTask(
-          new Selection(source.index(), source.where(), request.partitions(), minEpoch),
-          query ->
-              query.startPage(
-                  source.order(),
-                  request.after(),
-                  mayRejectHits(query) ? maxLimit : Math.min(request.limit(), maxLimit),
-                  request.savepoints()),
+          new Selection(
+              source.index(),
+              source.where(),
+              request.partitions(),
+              minEpoch,
+              call.findBundleReplicas()),
+          query -> {
+            IndexPage page =
+                query.startPage(
+                    source.order(),
+                    request.after(),
+                    mayRejectHits(query) ? maxLimit : Math.min(request.limit(), maxLimit),
+                    request.savepoints());
+            loadBundledRecords(query, page);
+            return page;
+          },
           call::isCancelled,
           reply -> {
             // This replica may not have merged all changes of the savepoints yet.
             if (minEpoch != Partition.CURRENT_EPOCH
                 && reply.equals(new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING))) {
-              start(Partition.CURRENT_EPOCH);
+              restartAtCurrentEpoch();
             } else {
               call.accept(reply);
             }
@@ -241,6 +261,38 @@ public final class QueryExecutor {
             verifyHits(
                 result.query(), result.task(), result.replicas(), result.isDelayed(), minEpoch);
           });
+    }
+
+    private void restartAtCurrentEpoch() {
+      if (call.findBundleReplicas() == null) {
+        start(Partition.CURRENT_EPOCH);
+      } else {
+        call.accept(new ReplicaReply.Deferred());
+      }
+    }
+
+    /** An item of a bundle loads the records that it will read, which spares it another barrier. */
+    private void loadBundledRecords(IndexQuery query, IndexPage page) {
+      Replicas replicas = call.findBundleReplicas();
+      if (replicas != null && !query.hasSnapshot()) {
+        query.requireRecords(
+            records,
+            readsRecords
+                ? page.getHits()
+                : page.getHits().stream()
+                    .filter(
+                        hit ->
+                            replicas.isMerging(hit.partition())
+                                && isUncertain(hit, query, replicas))
+                    .limit(MAX_VERIFIED_HIT_COUNT)
+                    .toList());
+      }
+    }
+
+    private boolean isUncertain(IndexHit hit, IndexQuery query, Replicas replicas) {
+      // A filter, a restriction and a returned record depend on fields that the index lacks.
+      long fieldMask = readsRecords ? Delta.ALL_FIELDS : query.getFieldMask();
+      return replicas.mayBeStale(hit.partition(), hit.key(), fieldMask);
     }
 
     /** A filter on indexed fields already applies to the postings. */
@@ -263,7 +315,7 @@ public final class QueryExecutor {
         IndexQuery query, IndexPage page, Replicas replicas, boolean isDelayed, long minEpoch) {
       if (isDelayed && !readsRecords && !replicas.areCurrent(request.partitions())) {
         // A change that was pending when its key was listed may have been merged since.
-        start(Partition.CURRENT_EPOCH);
+        restartAtCurrentEpoch();
         return;
       }
       List<IndexHit> hits = page.getHits();
@@ -271,7 +323,7 @@ public final class QueryExecutor {
       boolean needsBarrier = false;
       for (int index = 0; index < hits.size(); index++) {
         IndexHit hit = hits.get(index);
-        if (replicas.mayBeStale(hit.partition(), hit.key())) {
+        if (isUncertain(hit, query, replicas)) {
           uncertainHits.set(index);
           needsBarrier |= !replicas.isMerging(hit.partition());
         }
@@ -279,7 +331,7 @@ public final class QueryExecutor {
       if (!readsRecords
           && minEpoch != Partition.CURRENT_EPOCH
           && uncertainHits.cardinality() > MAX_VERIFIED_HIT_COUNT) {
-        start(Partition.CURRENT_EPOCH);
+        restartAtCurrentEpoch();
         return;
       }
       if (readsRecords) {
@@ -291,7 +343,13 @@ public final class QueryExecutor {
       }
       // After a delay the records may have changed, and the replicas may be gone. A get also waits
       // for the disk without blocking the shard.
-      boolean isReadable = !needsBarrier && !isDelayed && areInMemory(hits, uncertainHits);
+      boolean isBundled = call.findBundleReplicas() != null;
+      boolean isReadable =
+          !needsBarrier && !isDelayed && (isBundled || areInMemory(hits, uncertainHits));
+      if (isBundled && !isReadable) {
+        call.accept(new ReplicaReply.Deferred());
+        return;
+      }
       RenderQueue renderQueue = readBatcher.getRenderQueue();
       Reservation reservation = indexTasks.createReservation();
       Failure refusal =

@@ -52,9 +52,11 @@ public final class ReadBatcher {
       return !results.recent.intersects(partitions);
     }
 
-    /** Returns whether the postings of {@code key} may lack a change that preceded the round. */
-    public boolean mayBeStale(int partition, RecordKey key) {
-      return results.recent.get(partition) && get(partition).mayHavePendingChange(key);
+    /**
+     * Returns whether {@code key} may lack a change in {@code fieldMask} that preceded the round.
+     */
+    public boolean mayBeStale(int partition, RecordKey key, long fieldMask) {
+      return results.recent.get(partition) && get(partition).mayHavePendingChange(key, fieldMask);
     }
 
     /** Returns whether a key that {@link #mayBeStale} can be read without a barrier of its own. */

@@ -57,9 +57,12 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.UploadChunkPart _,
           ReplicaRequest.StoreCatalogCopy _ ->
           Demand.NONE;
-      // Counts have the pools of index reads. A shard runs one verification, and paces backups.
+      // Counts and bundles have the pools of index reads. A shard runs one verification, and paces
+      // backups.
       case ReplicaRequest.CountMatches _,
           ReplicaRequest.CountSite _,
+          ReplicaRequest.ReadBundle _,
+          ReplicaRequest.JoinBundle _,
           ReplicaRequest.VerifyShard _,
           ReplicaRequest.ReadBackupPage _ ->
           Demand.NONE;
@@ -70,6 +73,7 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.CheckTip _,
           ReplicaRequest.ReadTips _,
           ReplicaRequest.FindRoute _,
+          ReplicaRequest.ReportQueryLoad _,
           ReplicaRequest.ReadTerms _,
           ReplicaRequest.ListStoredTables _,
           ReplicaRequest.ReadSequences _,

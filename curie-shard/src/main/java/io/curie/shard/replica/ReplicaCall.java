@@ -26,6 +26,7 @@ public final class ReplicaCall implements Consumer<ReplicaReply> {
   private final BooleanSupplier isCancelled;
   private final Consumer<ReplicaReply> callback;
   private Runnable cleanup = () -> {};
+  private ReadBatcher.@Nullable Replicas bundleReplicas;
   private boolean hasMemory;
   private boolean hasEnded;
 
@@ -38,6 +39,21 @@ public final class ReplicaCall implements Consumer<ReplicaReply> {
     this.demand = demand;
     this.isCancelled = isCancelled;
     this.callback = callback;
+  }
+
+  /** Returns the call of one item of this bundle, whose barrier has found {@code replicas}. */
+  ReplicaCall createItemCall(ReadBatcher.Replicas replicas, Consumer<ReplicaReply> itemCallback) {
+    var item = new ReplicaCall(queue, ReadQueue.Demand.NONE, isCancelled, itemCallback);
+    item.bundleReplicas = replicas;
+    return item;
+  }
+
+  /**
+   * Returns null unless this is an item of a bundle. Such a call needs no barrier of its own, and
+   * replies {@link ReplicaReply.Deferred} instead of waiting for one, or for further steps.
+   */
+  ReadBatcher.@Nullable Replicas findBundleReplicas() {
+    return bundleReplicas;
   }
 
   public boolean isCancelled() {

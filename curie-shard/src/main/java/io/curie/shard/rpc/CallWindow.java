@@ -13,7 +13,7 @@ final class CallWindow {
   enum Kind {
     WRITE,
     GET,
-    ROUTE,
+    BUNDLE,
     LONG_READ
   }
 
@@ -43,7 +43,7 @@ final class CallWindow {
     return switch (request) {
       case ReplicaRequest.WriteRecord _, ReplicaRequest.WriteBatch _ -> Kind.WRITE;
       case ReplicaRequest.GetRecord _ -> Kind.GET;
-      case ReplicaRequest.FindRoute _ -> Kind.ROUTE;
+      case ReplicaRequest.ReadBundle _ -> Kind.BUNDLE;
       case ReplicaRequest.ReadPage _, ReplicaRequest.CountMatches _ -> Kind.LONG_READ;
       // A hold would expire while its read waited.
       case ReplicaRequest.ReadRecords read ->

@@ -15,8 +15,10 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.HistoryEntry;
 import io.curie.protocol.ImportPreview;
+import io.curie.protocol.QuerySchedule;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
@@ -243,30 +245,42 @@ public interface ReplicaReply {
   }
 
   /**
-   * The partitions that a query must ask.
+   * The partitions that a gateway of format version 5 must ask.
    *
    * @param asOfMillis per site, the time up to which its writes have no match in other partitions
    */
   @Tag(17)
   record Route(BitSet partitions, List<@Fixed Long> asOfMillis) implements ReplicaReply {}
 
-  /**
-   * Term entries from a shard's log, up to {@code logPosition}, and from a step of a scan.
-   *
-   * @param hasGap whether entries are missing, so that all scans must start again
-   * @param scanPosition where the scan continues, or null at its end
-   * @param ageNanos how long before the request the entries were known to be complete
-   * @param asOfMillis per site, the time up to which its writes are included
-   */
-  @Tag(18)
-  record Terms(
-      List<@Fixed Long> entries,
-      @Fixed long logPosition,
-      boolean hasGap,
-      byte @Nullable [] scanPosition,
-      long ageNanos,
-      List<@Fixed Long> asOfMillis)
-      implements ReplicaReply {}
+  /** The replies to the items of a bundle, in any order. An item without a match may have none. */
+  @Tag(160)
+  @Encoded.Since(FormatVersion.V6)
+  record BundleReplies(List<ItemReply> replies) implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return replies.stream().mapToLong(item -> item.reply().getSizeBytes()).sum();
+    }
+  }
+
+  /** The replies of all shards to one read of a bundle. */
+  @Tag(161)
+  @Encoded.Since(FormatVersion.V6)
+  record BundleParts(List<PartReply> parts) implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return parts.stream().mapToLong(part -> part.reply().getSizeBytes()).sum();
+    }
+  }
+
+  /** The site's turns, as its planner has just chosen them. */
+  @Tag(162)
+  @Encoded.Since(FormatVersion.V6)
+  record Schedule(QuerySchedule schedule) implements ReplicaReply {}
+
+  /** The read would delay its bundle, so it needs a call of its own. */
+  @Tag(163)
+  @Encoded.Since(FormatVersion.V6)
+  record Deferred() implements ReplicaReply {}
 
   /**
    * The changes up to {@code positions}, and whether any partition has changes beyond its own.

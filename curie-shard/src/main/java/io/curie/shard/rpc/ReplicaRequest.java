@@ -24,9 +24,12 @@ import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FormatVersion;
+import io.curie.records.HitOrder;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPrefix;
 import io.curie.records.TermSavepoint;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -183,29 +186,111 @@ public sealed interface ReplicaRequest {
       boolean omitsContext,
       long minEpoch,
       @Nullable List<TermSavepoint> savepoints)
-      implements ReplicaRequest {}
+      implements ReplicaRequest {
+    /** The standard deviations by which a page asks for more rows than it expects to need. */
+    public static final int SPARE_DEVIATION_COUNT = 3;
+
+    /**
+     * Returns the request for one shard's {@code subset} of the partitions. Keys are hashed to
+     * partitions, so its share of an ordered page is binomial. A shard that has more rows than it
+     * was asked for costs another round.
+     */
+    public ReadPage narrowTo(BitSet subset) {
+      double mean = (double) limit * subset.cardinality() / partitions.cardinality();
+      int partLimit =
+          source.order() == HitOrder.UNORDERED
+              ? limit
+              : Math.min(limit, (int) (mean + SPARE_DEVIATION_COUNT * Math.sqrt(mean)) + 3);
+      if (savepoints == null) {
+        return withPart(subset, partLimit, null);
+      }
+      List<TermSavepoint> selected = new ArrayList<>();
+      int partition = -1;
+      for (TermSavepoint savepoint : savepoints) {
+        partition = partitions.nextSetBit(partition + 1);
+        if (subset.get(partition)) {
+          selected.add(savepoint);
+        }
+      }
+      return withPart(subset, partLimit, selected);
+    }
+
+    ReadPage withPart(BitSet subset, int partLimit, @Nullable List<TermSavepoint> selected) {
+      return new ReadPage(
+          subset,
+          source,
+          after,
+          partLimit,
+          includesRecords,
+          fields,
+          omitsContext,
+          minEpoch,
+          selected);
+    }
+  }
 
   /** Counts in {@code partitions}; {@link ReplicaReply.Counts}. */
   @Tag(5)
   record CountMatches(BitSet partitions, CountQuery query, long minEpoch)
       implements ReplicaRequest {}
 
-  /** Asks for a recent count of the whole site; {@link ReplicaReply.SiteCounts}. */
+  /**
+   * Runs {@code items} behind one barrier; {@link ReplicaReply.BundleReplies}.
+   *
+   * @param minEpoch the highest of the items
+   */
+  @Tag(160)
+  @Encoded.Since(FormatVersion.V6)
+  record ReadBundle(BitSet partitions, long minEpoch, List<IndexPrefix> prefixes, List<Item> items)
+      implements ReplicaRequest {
+    public static final int NO_PREFIX = -1;
+
+    /**
+     * An encoded {@link IndexRead}, of which the shard runs the part in the bundle's partitions. If
+     * it names no partition, it reads all.
+     *
+     * @param prefixIndex its {@link IndexRead#findProbedPrefix} in the bundle, or {@link
+     *     #NO_PREFIX}
+     * @param termHash the {@link IndexPrefix#computeHash} of its conditions
+     */
+    public record Item(@Encoded.Biased int prefixIndex, @Fixed long termHash, byte[] read) {}
+  }
+
+  /** Adds {@code read} to the shard's next bundle; {@link ReplicaReply.BundleParts}. */
+  @Tag(161)
+  @Encoded.Since(FormatVersion.V6)
+  record JoinBundle(IndexRead read) implements ReplicaRequest {}
+
+  /**
+   * Reports what the sender has seen since its last report; {@link ReplicaReply.Schedule}.
+   *
+   * @param queryCount the queries and counts of its clients
+   * @param readCount the reads in its {@code bundleCount} bundles
+   * @param callMicros the sum of the durations of each bundle's median call
+   */
+  @Tag(162)
+  @Encoded.Since(FormatVersion.V6)
+  record ReportQueryLoad(long queryCount, long readCount, long bundleCount, long callMicros)
+      implements ReplicaRequest {}
+
+  /**
+   * Asks for a recent count of the whole site; {@link ReplicaReply.SiteCounts}.
+   *
+   * @param catchUpEpoch a published epoch whose admissions the result includes
+   */
   @Tag(10)
   record CountSite(CountQuery query, long catchUpEpoch) implements ReplicaRequest {}
 
   /**
-   * Looks a term up in the shard's term directory; {@link ReplicaReply.Route}.
-   *
-   * @param catchUpEpoch a published epoch whose admissions the result includes, here and in {@link
-   *     CountSite} and {@link ReadTerms}
+   * Asks for the partitions of a term; {@link ReplicaReply.Route}. Only format version 5 sends it,
+   * and the answer is all partitions.
    */
   @Tag(11)
   record FindRoute(IndexPrefix prefix, long hash, long catchUpEpoch) implements ReplicaRequest {}
 
   /**
-   * Reads the terms in {@code slices} that {@code partitions} have gained since {@code
-   * logPosition}, and those of one step of {@code scan}; {@link ReplicaReply.Terms}.
+   * Polls for new terms. Only format version 5 sends it. It is refused, which makes the sender ask
+   * {@code partitions} in each lookup.
    */
   @Tag(12)
   record ReadTerms(
@@ -215,7 +300,6 @@ public sealed interface ReplicaRequest {
       @Nullable Scan scan,
       long catchUpEpoch)
       implements ReplicaRequest {
-    /** A scan of all postings of an index. {@code position} is empty at its start. */
     public record Scan(IndexPrefix prefix, byte[] position) {}
   }
 

@@ -221,7 +221,7 @@ public final class ReplicaSelector {
   }
 
   /** Returns the first of {@code requested} that is known to lack a majority, or -1. */
-  int findUnavailablePartition(BitSet requested) {
+  public int findUnavailablePartition(BitSet requested) {
     BitSet unavailable = directory.getUnavailablePartitions();
     return unavailable.intersects(requested)
         ? requested.stream().filter(unavailable::get).findFirst().orElseThrow()
@@ -277,6 +277,11 @@ public final class ReplicaSelector {
   public int getCoverSize() {
     indexLayout();
     return cover.size();
+  }
+
+  /** In a smaller site, two nodes cover all partitions, so reads have little to share. */
+  public boolean isLargeSite() {
+    return getNodeCount() >= environment.tuning().largeSiteNodeCount();
   }
 
   public int getNodeCount() {

@@ -130,6 +130,39 @@ public final class Scatter<R extends ReplicaReply> {
     }
   }
 
+  /** Divides all of {@code partitions} among the shards that a new read would ask first. */
+  public static List<Assignment> assignPartitions(SiteClient siteClient, BitSet partitions) {
+    ReplicaSelector selector = siteClient.selector();
+    List<Assignment> assignments =
+        selector.selectReplicas(partitions, selector.listLeavingPartitions(), Integer.MAX_VALUE);
+    BitSet unassigned = findUnassigned(partitions, assignments);
+    if (!unassigned.isEmpty()) {
+      // Its refusal starts the retries.
+      assignments.add(new Assignment(siteClient.environment().address(), unassigned));
+    }
+    return assignments;
+  }
+
+  /** Like {@link #consume}, for one element of {@link #assignPartitions}. */
+  public static <R extends ReplicaReply> void consumeAssignment(
+      SiteClient siteClient,
+      Assignment assignment,
+      Class<R> replyType,
+      Function<BitSet, ReplicaRequest> requestFactory,
+      PartConsumer<R> onPart,
+      Runnable onSuccess,
+      Consumer<? super Failure> onFailure) {
+    new Scatter<>(
+            siteClient,
+            assignment.partitions(),
+            replyType,
+            requestFactory,
+            onPart,
+            onSuccess,
+            onFailure)
+        .startCall(assignment);
+  }
+
   /** Starts a read of one partition. */
   public static <R extends ReplicaReply> void start(
       SiteClient siteClient,
@@ -165,21 +198,29 @@ public final class Scatter<R extends ReplicaReply> {
     }
     List<Assignment> assignments =
         siteClient.selector().selectReplicas(partitions, excluded, Integer.MAX_VALUE);
-    BitSet unassigned = (BitSet) partitions.clone();
-    assignments.forEach(assignment -> unassigned.andNot(assignment.partitions()));
+    BitSet unassigned = findUnassigned(partitions, assignments);
     if (!unassigned.isEmpty()) {
       retryLater(unassigned);
     }
     // The local call is first in the list. It starts last, so that the others overlap with it.
     for (int index = assignments.size() - 1; index >= 0 && !hasFailed; index--) {
-      Assignment assignment = assignments.get(index);
-      siteClient.call(
-          assignment.shard(),
-          requestFactory.apply(assignment.partitions()),
-          siteClient.getDeadlineNanos(CALL_TIMEOUT),
-          () -> hasFailed || siteClient.isCancelled().getAsBoolean(),
-          reply -> onReply(assignment, reply));
+      startCall(assignments.get(index));
     }
+  }
+
+  private static BitSet findUnassigned(BitSet partitions, List<Assignment> assignments) {
+    BitSet unassigned = (BitSet) partitions.clone();
+    assignments.forEach(assignment -> unassigned.andNot(assignment.partitions()));
+    return unassigned;
+  }
+
+  private void startCall(Assignment assignment) {
+    siteClient.call(
+        assignment.shard(),
+        requestFactory.apply(assignment.partitions()),
+        siteClient.getDeadlineNanos(CALL_TIMEOUT),
+        () -> hasFailed || siteClient.isCancelled().getAsBoolean(),
+        reply -> onReply(assignment, reply));
   }
 
   /** Handles {@code partitions}, none of whose replicas has served them. */

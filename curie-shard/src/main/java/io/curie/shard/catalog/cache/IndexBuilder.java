@@ -3,6 +3,7 @@ package io.curie.shard.catalog.cache;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
 import io.curie.records.StoredTables;
+import io.curie.records.TermFilters;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
@@ -28,6 +29,7 @@ public final class IndexBuilder {
   private final WorkScheduler work;
   private final IndexStore indexes;
   private final ReplacedIndexes replaced;
+  private final TermFilters termFilters;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private List<IndexDefinition> definitions = List.of();
   private List<IndexDefinition> droppedIndexes = List.of();
@@ -37,6 +39,11 @@ public final class IndexBuilder {
   public IndexBuilder(SiteClient siteClient, WorkScheduler work, IndexStore indexes) {
     scheduler = siteClient.environment().scheduler();
     replaced = new ReplacedIndexes(siteClient, indexes, this::applyDefinitions);
+    termFilters =
+        new TermFilters(
+            indexes,
+            siteClient.environment().tuning().getTermFilterBytes(),
+            this::submitFilterStep);
     this.work = work;
     this.indexes = indexes;
     scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
@@ -63,6 +70,17 @@ public final class IndexBuilder {
 
   public ReplacedIndexes getReplacedIndexes() {
     return replaced;
+  }
+
+  public TermFilters getTermFilters() {
+    return termFilters;
+  }
+
+  /** A suspended scan leaves its filter incomplete, and that passes every term. */
+  private void submitFilterStep(Runnable step) {
+    if (!isSuspended) {
+      work.submit(WorkClass.INDEX_BUILD, step);
+    }
   }
 
   private void applyDefinitions() {

@@ -1,0 +1,51 @@
+# One call per shard for all queries of a turn
+
+## Problem
+
+In a site of 40 machines, queries caused 88% of the messages between nodes, and limited the site to 100% of its share of the peak. Each page or count made its own call to each of up to 27 shards, and each call had its own read barrier.
+[Turns](query-rotation.md) of 0.6 ms let only some of them share packets.
+
+## Options
+
+These experiments ran on `ebdf0299`. A cost model of 40 nodes at the peak, with 2 ms round trips and 50 µs per frame, gave 2.24 frames and 340 µs per request for that commit; a real site gave 2.1 frames and 302 to 380 µs.
+
+| Option, in that model | Frames | CPU, µs | Page p99, ms | Verdict |
+| --- | --- | --- | --- | --- |
+| An index partitioned by term, which writers mark first | 1.24 | 259 | 7 | Rejected. It saves no CPU, makes writes depend on the term's owner and raises their p99 from 11 to 16 ms, and is about four times the code. |
+| That index, validated by shared rounds | 1.61 | 290 | 24 | Rejected. It pays for both. |
+| **Bundles, sent by one shard at a time** | 1.15 | 252 | 21 | Chosen. Postings stay with their records, and no promise changes. |
+| Bundles from six fixed gateways | | | 36 | Rejected. They saturate. |
+| Bundles without a barrier | | 250 | 12 | Rejected. A client could close a case, and then list it as open. |
+
+A prototype then ran on 40 virtual machines with 2 shards each. 100% is 150,000 client operations and 120,000 remote writes a second. It checked no answer.
+
+| Prototype | Highest rate held | Messages at 100%, k/s | Page; lookup p50 at 100%, ms |
+| --- | --- | --- | --- |
+| Calls per query | 100% | 504 | 106; 89 |
+| Bundles with turns of 8 ms | 155% | 140 | 59; 94 |
+| The same, with hot keys read at followers and longer epoch grants | 190% to 280% | 125 | 59; 84 |
+| An upper bound for an index by term: each query asks one shard | 280% | 94 | 21; 21 |
+
+The model had suggested turns of 1 ms, which was wrong there: turns of 8, 4 and 2 ms gave 184, 428 and 1,220 bundles a second, and lookups of 141, 225 and 404 ms on a noisy day. The machines' clocks differed by up to 27 ms, and two wrong clients of eight doubled the bundles.
+A bundle waited 66 ms for its slowest call, against a mean of 29.
+
+## Design
+
+**An item is an ordinary request.** The prototype had its own item format and its own reader, for unordered first pages and counts with equalities only, and the design added route probes for all other lookups.
+Here an item is the encoded `ReadPage` or `CountMatches` with its restriction, encoded once for all shards, behind the hash of its term. A shard drops it by its [filter](term-filters.md), or else decodes it and runs the usual executor with the bundle's barrier.
+So there is one read path, and ordered pages, ranges, later pages, records and restricted tokens are bundled without further code. A shard that has no match omits the item from its reply.
+
+**Anything unusual is repeated alone.** An item that needs a snapshot, another barrier or too many bytes is *deferred*, and its gateway repeats that part as an ordinary call. So it does after any error of an item, which keeps the retries and errors in one place.
+No timer defers an item: in the model, fixed delays made an overloaded site repeat its work. Each call of a bundle has its own retries, so a partition without a majority fails only the reads that need it.
+
+**A read never joins a bundle that has left** (mutation `bundle-is-closed-when-sent`), because that bundle's barriers may precede it. Bundles need no ids of their own; they are calls.
+
+**Forwarding is by item.** A gateway outside its turn passes the item, not the request, to the shard whose turn it is. Authorization, cursors and the merge stay where the request arrived. That serves HTTP, Python, released Java clients and wrong clocks alike.
+
+**One shard plans the turns.** All clients must agree on a turn's length, so each shard with queries reports its load twice a second to the leader of partition 0, and gets the schedule and its clock in the reply.
+Gossip in the bundles was considered, but the three rows of the placement never call each other. A turn is the geometric mean of 2.5 ms and the median call, which gives 8.5 ms for the prototype's calls of 29 ms and 1 ms for a call of 0.4 ms.
+There are no turns while one would collect under three reads. A gateway then sends at once, but has one bundle in flight at a time for up to 8 ms, which bounds the calls of a sudden load.
+
+**A clock's offset is clamped, not averaged.** Each reply bounds the offset between its two ends, and the estimate moves only as far as those bounds require. A synchronized clock keeps its precision, and a slow reply changes nothing.
+
+**One reply per node was not built.** With 2 shards and turns of 8 ms it would save about 1,600 of the prototype's 220,000 frames a second, and make each shard's reply wait for its sibling.
