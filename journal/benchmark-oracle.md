@@ -57,6 +57,7 @@ markers.
 | `error_count`, `lost_leadership_count` | Failed requests; replicas that stopped leading, the balancer's moves included |
 | `remote_visibility_ms` | Between sites that stayed connected |
 | `worst_p99_ratio` | With `--rate`: per class, the highest p99 of any 10 s over that of `steady` |
+| `timeline` | As in every timed phase: the latencies and errors of each second in process 0, from `start_epoch_millis` |
 | `cpu_micros_per_row`, `disk_bytes_per_row` | Without `--rate`: all CPU time and disk writes until the write-back ends, per changed key and replica |
 | `wire_bytes_ratio` | Without `--rate`: `wire_bytes_across_split` over each side's keys and last values under zstd level 3, once for each site of the other side |
 

@@ -32,6 +32,7 @@ public final class Phase {
   private final long startNanos;
   private final Map<OperationClass, Recorder> recorders = new EnumMap<>(OperationClass.class);
   private final Recorder visibility = new Recorder(Tally.SIGNIFICANT_DIGITS);
+  private final Timeline timeline;
   private final LongAdder operationCount = new LongAdder();
   private final LongAdder wrongResultCount = new LongAdder();
   private final Map<ErrorCode, LongAdder> errorCounts = new ConcurrentHashMap<>();
@@ -58,6 +59,7 @@ public final class Phase {
     startCpuSeconds = cpu.readTotalSeconds();
     startNanos = Clock.getNanos();
     windowStartNanos = startNanos;
+    timeline = new Timeline(startNanos, System.currentTimeMillis());
   }
 
   /** Lets {@code timer} end the windows of the current phase and report its progress. */
@@ -80,7 +82,9 @@ public final class Phase {
 
   public void recordSuccess(OperationClass type, int successCount, long latencyNanos) {
     operationCount.add(successCount);
-    Objects.requireNonNull(recorders.get(type)).recordValue(Math.max(0, latencyNanos / 1000));
+    long latencyMicros = Math.max(0, latencyNanos / 1000);
+    Objects.requireNonNull(recorders.get(type)).recordValue(latencyMicros);
+    timeline.recordLatency(latencyMicros);
   }
 
   /** Counts operations that have no latency of their own, such as the records of a scan. */
@@ -116,8 +120,9 @@ public final class Phase {
     excludedCpuSeconds += cpuSeconds;
   }
 
-  /** Ends the current window if it is 10 s old. */
+  /** Ends the current window if it is 10 s old, and the timeline's second. */
   private synchronized void advanceWindow() {
+    timeline.advance(Clock.getNanos(), countErrors());
     if (Clock.getNanos() - windowStartNanos >= WINDOW_NANOS) {
       closeWindow();
       windowStartNanos += WINDOW_NANOS;
@@ -148,6 +153,9 @@ public final class Phase {
   /** Like {@link #finish()}; {@code merger} adds the measurements of other processes. */
   public synchronized PhaseResult finish(UnaryOperator<Tally> merger) {
     Tally localTally = createTally();
+    if (timed && !totals.isEmpty()) {
+      figures.put("timeline", timeline.finish(Clock.getNanos(), countErrors()));
+    }
     double cpuSeconds = cpu.readTotalSeconds() - startCpuSeconds - excludedCpuSeconds;
     Tally tally = merger.apply(localTally);
     Map<OperationClass, Double> p99Millis = new EnumMap<>(OperationClass.class);

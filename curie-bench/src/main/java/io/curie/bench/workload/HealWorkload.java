@@ -146,7 +146,8 @@ public final class HealWorkload implements Workload {
     heal.addFigure("write_back_seconds", Clock.getSecondsSince(run.getHealNanos()));
     heal.addFigure("lost_leadership_count", lostLeaderships.readSum());
     if (!hasLiveTraffic) {
-      double rowCount = (double) getChangedKeyCount() * run.getSiteCount() * REPLICA_COUNT;
+      int replicaCount = Math.min(REPLICA_COUNT, run.readTopology(0).nodes().size());
+      double rowCount = (double) getChangedKeyCount() * run.getSiteCount() * replicaCount;
       heal.addFigure("cpu_micros_per_row", cpuSeconds.readSum() * 1e6 / rowCount);
       heal.addFigure("disk_bytes_per_row", diskBytes.readSum() / rowCount);
       heal.addFigure("compressed_change_bytes", changeBytes);
