@@ -378,6 +378,13 @@ public final class CrdtRecord {
    */
   public CrdtRecord join(
       VersionVector localSequences, RecordDiff diff, VersionVector remoteSequences) {
+    CrdtRecord joined = DiffJoin.tryJoinFragment(this, localSequences, diff, remoteSequences);
+    return joined == null ? joinEntries(localSequences, diff, remoteSequences) : joined;
+  }
+
+  /** Like {@link #join}, but it decodes and encodes all entries. */
+  CrdtRecord joinEntries(
+      VersionVector localSequences, RecordDiff diff, VersionVector remoteSequences) {
     List<Entry> before = listStoredEntries();
     List<Entry> after = diff.join(before, localSequences, remoteSequences);
     return isUnchanged(before, after)

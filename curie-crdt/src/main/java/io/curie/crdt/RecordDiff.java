@@ -4,7 +4,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,24 +99,12 @@ public final class RecordDiff {
     if (newEntries.size() == 1 && newEntries.getFirst().getKind() == EntryKey.HISTORY) {
       return local.isEmpty() ? newEntries : local;
     }
-    Map<Dot, BitSet> newOrdinals = new HashMap<>();
-    List<Entry> added = new ArrayList<>(newEntries.size());
-    for (Entry entry : newEntries) {
-      if (entry.getDot().isCoveredBy(localSequences) && entry.getKind() != EntryKey.ERASURE) {
-        addId(newOrdinals, entry);
-      } else {
-        added.add(entry);
-      }
-    }
-    List<Entry> kept =
-        Entries.filter(
-            local,
-            entry ->
-                !entry.getDot().isCoveredBy(remoteSequences)
-                    || containsId(oldOrdinals, entry)
-                    || containsId(newOrdinals, entry)
-                    || entry.getKind() == EntryKey.ERASURE);
-    return Entries.merge(kept, added);
+    return openJoin(localSequences, remoteSequences).applyTo(local);
+  }
+
+  /** Returns the parts of {@link #join} that do not depend on the local entries. */
+  DiffJoin openJoin(VersionVector localSequences, VersionVector remoteSequences) {
+    return new DiffJoin(newEntries, oldOrdinals, localSequences, remoteSequences);
   }
 
   /** Returns the approximate length of {@link #toBytes}. */
@@ -172,13 +159,8 @@ public final class RecordDiff {
     return new RecordDiff(frontier, newEntries, oldOrdinals);
   }
 
-  private static void addId(Map<Dot, BitSet> ordinalsByDot, Entry entry) {
+  static void addId(Map<Dot, BitSet> ordinalsByDot, Entry entry) {
     ordinalsByDot.computeIfAbsent(entry.getDot(), _ -> new BitSet()).set(entry.ordinal());
-  }
-
-  private static boolean containsId(Map<Dot, BitSet> ordinalsByDot, Entry entry) {
-    BitSet ordinals = ordinalsByDot.get(entry.getDot());
-    return ordinals != null && ordinals.get(entry.ordinal());
   }
 
   private static void encodeBitmap(BitSet ordinals, ByteWriter writer) {

@@ -10,6 +10,7 @@ import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sorted entries of a {@link Fragment} while deltas change them: a copy of its bytes, to which
@@ -117,29 +118,60 @@ final class SlotTable extends EntryEditor {
     byte[] key = delta.getBytes();
     int offset = delta.getKeyOffset(ordinal);
     int length = delta.getKeyLength(ordinal);
-    int index = findLowerBound(key, offset, length);
-    // No key is a prefix of another.
-    if (delta.getKind(ordinal) == EntryKey.COUNTER && startsWith(index, key, offset, length)) {
-      Entry entry = delta.getEntry(ordinal);
-      Entry existing = getEntry(index);
-      if (existing.getDot().compareTo(entry.getDot()) < 0
-          ? !Entries.supersedes(entry, existing)
-          : Entries.supersedes(existing, entry)) {
-        return false;
-      }
-    } else {
-      while (startsWith(index, key, offset, length)
-          && stamps.compareDot(getStampIndex(index), delta.getDot()) < 0) {
-        index++;
-      }
-      reserveSlots(size + 1);
-      moveSlots(index, index + 1, size++ - index);
+    Entry counter = delta.getKind(ordinal) == EntryKey.COUNTER ? delta.getEntry(ordinal) : null;
+    int index = openSlot(key, offset, length, delta.getDot(), counter);
+    if (index < 0) {
+      return false;
     }
     int id = Fragment.packId(stamps.addUnlessLast(delta.getStamp()), ordinal);
     setSlot(index, key, offset, length, delta.getValueLength(ordinal), id);
     mayChangeFlags = mayChangeFlags || !isNeutral(index, index - 1, index + 1);
     searchIndex = index + 1;
     return true;
+  }
+
+  /** Like {@link #mergeEntry(Delta, int)}, for an entry of a diff. Flags must not be tracked. */
+  boolean mergeEntry(Entry entry) {
+    Entry counter = entry.getKind() == EntryKey.COUNTER ? entry : null;
+    int index = openSlot(entry.bytes(), entry.offset(), entry.keyLength(), entry.getDot(), counter);
+    if (index >= 0) {
+      int id = Fragment.packId(stamps.findOrAdd(entry.stamp()), entry.ordinal());
+      setSlot(index, entry.bytes(), entry.offset(), entry.keyLength(), entry.valueLength(), id);
+      searchIndex = index;
+    }
+    return index >= 0;
+  }
+
+  /** Removes the entry at {@code index}. Flags must not be tracked. */
+  void removeSlot(int index) {
+    moveSlots(index + 1, index, --size - index);
+    searchIndex = 0;
+    isChanged = true;
+  }
+
+  /**
+   * Returns the index of the slot that a new entry must fill, or -1 if a stored one supersedes it.
+   *
+   * @param counter the new entry if it belongs to a counter, and otherwise null
+   */
+  private int openSlot(byte[] key, int offset, int length, Dot dot, @Nullable Entry counter) {
+    int index = findLowerBound(key, offset, length);
+    // No key is a prefix of another.
+    if (counter != null && startsWith(index, key, offset, length)) {
+      Entry existing = getEntry(index);
+      boolean isSuperseded =
+          existing.getDot().compareTo(dot) < 0
+              ? !Entries.supersedes(counter, existing)
+              : Entries.supersedes(existing, counter);
+      return isSuperseded ? -1 : index;
+    }
+    while (startsWith(index, key, offset, length)
+        && stamps.compareDot(getStampIndex(index), dot) < 0) {
+      index++;
+    }
+    reserveSlots(size + 1);
+    moveSlots(index, index + 1, size++ - index);
+    return index;
   }
 
   @Override

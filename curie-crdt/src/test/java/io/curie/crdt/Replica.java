@@ -88,7 +88,14 @@ final class Replica {
   /** Joins a diff that {@code source} created for an earlier vector of this replica. */
   void join(Replica source, VersionVector reportedSequences) {
     RecordDiff diff = RecordDiff.fromBytes(source.record.diff(reportedSequences).toBytes());
-    record = record.join(sequences, diff, source.sequences);
+    CrdtRecord joined = record.join(sequences, diff, source.sequences);
+    CrdtRecord expected = record.joinEntries(sequences, diff, source.sequences);
+    if (!joined.hasSameEncoding(expected)
+        || joined.equals(record) != expected.equals(record)
+        || (expected.getChangedFieldMask(record) & ~joined.getChangedFieldMask(record)) != 0) {
+      throw new AssertionError("the join of a fragment differs from that of its entries");
+    }
+    record = joined;
     sequences = sequences.max(source.sequences);
   }
 
