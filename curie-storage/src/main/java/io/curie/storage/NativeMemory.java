@@ -55,7 +55,7 @@ final class NativeMemory {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
+  static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }

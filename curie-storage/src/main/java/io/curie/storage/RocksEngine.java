@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import static io.curie.storage.RocksReader.checkOpen;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.MoreFiles;
@@ -10,19 +11,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Snapshot;
 import org.rocksdb.Statistics;
 import org.rocksdb.TickerType;
 import org.rocksdb.WriteBatch;
@@ -63,9 +60,6 @@ final class RocksEngine implements Engine {
   /** Fills one huge page. */
   private static final int MIN_FILTER_CAPACITY = 2 << 20;
 
-  /** Bounds the memory of one multi-get. Larger values are read one at a time. */
-  private static final int MAX_MULTI_GET_BYTES = 512 << 10;
-
   private final RocksDB database;
 
   /**
@@ -78,6 +72,7 @@ final class RocksEngine implements Engine {
   private final KeyFilter recordFilter;
 
   private final ValueFiles valueFiles;
+  private final RocksReader reader;
   private final ValueCollector collector;
   private final WritePacer pacer;
   private final Statistics statistics;
@@ -102,9 +97,6 @@ final class RocksEngine implements Engine {
   /** Reused, because the page faults of a new batch cost more than filling it. */
   private final WriteBatch checkpointBatch = new WriteBatch();
 
-  private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
-  private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
-
   /** The {@link ValueFiles#getVersion} after the last {@link #retireValues}. */
   private volatile long retiredVersion;
 
@@ -125,6 +117,7 @@ final class RocksEngine implements Engine {
     this.statistics = statistics;
     this.storeExecutor = storeExecutor;
     valueFiles = new ValueFiles(directory);
+    reader = new RocksReader(database, this::getFamily, valueFiles);
     collector =
         new ValueCollector(database, families, getFamily(StoreTable.RECORDS), valueFiles, pacer);
     recordFilter = new KeyFilter(MIN_FILTER_CAPACITY, estimateRecordCount());
@@ -169,14 +162,9 @@ final class RocksEngine implements Engine {
     if (isInMemory(table, key)) {
       return null;
     }
-    byte[] value;
     try (var _ = table == StoreTable.RECORDS ? valueFiles.openReader() : null) {
-      value = getWithOptions(liveOptions, table, key);
+      return reader.decodeRow(table, key, readLiveRow(table, key));
     }
-    if (value == null && table == StoreTable.RECORDS && recordFilter.recordMiss()) {
-      runInBackground(readExecutor, "scan the record keys", this::scanRecordKeys, () -> {});
-    }
-    return value;
   }
 
   /** {@inheritDoc} That is known only of absent records. */
@@ -187,23 +175,46 @@ final class RocksEngine implements Engine {
 
   @Override
   public List<byte @Nullable []> multiGet(List<RowKey> keys) {
+    try (var _ = valueFiles.openReader()) {
+      List<byte @Nullable []> rows = readFirstRows(keys);
+      List<byte @Nullable []> values = new ArrayList<>(keys.size());
+      long byteCount = 0;
+      for (int index = 0; index < keys.size(); index++) {
+        RowKey key = keys.get(index);
+        byte[] value =
+            index < rows.size()
+                ? reader.decodeRow(key.table(), key.key(), rows.get(index))
+                : get(key.table(), key.key());
+        byteCount += value == null ? 0 : value.length;
+        if (byteCount <= RocksReader.MAX_MULTI_GET_BYTES) {
+          values.add(value);
+        }
+      }
+      return values;
+    }
+  }
+
+  /** Reads a prefix of {@code keys} that has a bounded size, and prefetches its values. */
+  private List<byte @Nullable []> readFirstRows(List<RowKey> keys) {
     // RocksDB's own multi-get costs more for unrelated keys; see journal/reads-from-disk.md.
-    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    List<byte @Nullable []> rows = new ArrayList<>(keys.size());
     long byteCount = 0;
-    for (RowKey key : keys) {
-      byte[] value = get(key.table(), key.key());
-      byteCount += value == null ? 0 : value.length;
-      if (byteCount <= MAX_MULTI_GET_BYTES) {
-        values.add(value);
+    while (rows.size() < keys.size() && byteCount <= RocksReader.MAX_MULTI_GET_BYTES) {
+      RowKey key = keys.get(rows.size());
+      byte[] row = isInMemory(key.table(), key.key()) ? null : readLiveRow(key.table(), key.key());
+      byteCount += row == null ? 0 : row.length;
+      rows.add(row);
+      if (keys.size() > 1) {
+        reader.prefetchValue(key.table(), row);
       }
     }
-    return values;
+    return rows;
   }
 
   @Override
   public StoreCursor openCursor(
       StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
-    return openCursorWithOptions(liveOptions, table, new KeyRange(from, toExclusive), reverse);
+    return reader.openCursor(liveOptions, table, new KeyRange(from, toExclusive), reverse);
   }
 
   @Override
@@ -233,9 +244,7 @@ final class RocksEngine implements Engine {
   @Override
   public StoreSnapshot openSnapshot() {
     checkOpen(liveOptions);
-    var snapshot = new RocksSnapshot();
-    openSnapshots.add(snapshot);
-    return snapshot;
+    return reader.openSnapshot();
   }
 
   @Override
@@ -424,8 +433,7 @@ final class RocksEngine implements Engine {
             waitExecutor);
     executors.forEach(ExecutorService::shutdownNow);
     executors.forEach(ExecutorService::close);
-    openCursors.forEach(RocksCursor::close);
-    openSnapshots.forEach(RocksSnapshot::close);
+    reader.close();
     liveOptions.close();
     checkpointBatch.close();
     families.forEach(ColumnFamilyHandle::close);
@@ -453,46 +461,12 @@ final class RocksEngine implements Engine {
     }
   }
 
-  private byte @Nullable [] getWithOptions(ReadOptions options, StoreTable table, byte[] key) {
-    checkOpen(options);
-    try {
-      return decodeRow(table, key, database.get(getFamily(table), options, key));
-    } catch (RocksDBException e) {
-      throw RocksErrors.translate("read table=" + table, e).attributeToRow(table, key);
+  private byte @Nullable [] readLiveRow(StoreTable table, byte[] key) {
+    byte[] row = reader.readRow(liveOptions, table, key);
+    if (row == null && table == StoreTable.RECORDS && recordFilter.recordMiss()) {
+      runInBackground(readExecutor, "scan the record keys", this::scanRecordKeys, () -> {});
     }
-  }
-
-  private byte @Nullable [] decodeRow(StoreTable table, byte[] key, byte @Nullable [] row) {
-    return row != null && table == StoreTable.RECORDS ? valueFiles.readValue(key, row) : row;
-  }
-
-  private StoreCursor openCursorWithOptions(
-      ReadOptions options, StoreTable table, KeyRange range, boolean reverse) {
-    checkOpen(options);
-    ValueFiles.Reader reader = valueFiles.openReader();
-    var cursor =
-        new RocksCursor(
-            database,
-            table,
-            getFamily(table),
-            options,
-            range,
-            reverse,
-            table == StoreTable.RECORDS ? valueFiles::readValue : (_, row) -> row,
-            closed -> {
-              openCursors.remove(closed);
-              reader.close();
-            });
-    reader.excludeLaterFiles();
-    openCursors.add(cursor);
-    return cursor;
-  }
-
-  /** A call on a released native handle would crash the process. */
-  private static void checkOpen(ReadOptions options) {
-    if (!options.isOwningHandle()) {
-      throw new IllegalStateException("the store or snapshot is closed");
-    }
+    return row;
   }
 
   @SuppressWarnings("EnumOrdinal") // RocksStorage lists the families in the order of the tables.
@@ -504,8 +478,7 @@ final class RocksEngine implements Engine {
     try (var options = new ReadOptions()) {
       options.setFillCache(false);
       recordFilter.runStep(
-          from ->
-              openCursorWithOptions(options, StoreTable.RECORDS, new KeyRange(from, null), false));
+          from -> reader.openCursor(options, StoreTable.RECORDS, new KeyRange(from, null), false));
     }
   }
 
@@ -633,68 +606,5 @@ final class RocksEngine implements Engine {
 
   private interface RocksTask {
     void run() throws RocksDBException, IOException, InterruptedException;
-  }
-
-  private final class RocksSnapshot implements StoreSnapshot {
-    private final ValueFiles.Reader reader = valueFiles.openReader();
-    private final Snapshot snapshot = database.getSnapshot();
-
-    /** Scans must not evict the blocks of live traffic. */
-    private final ReadOptions options = new ReadOptions();
-
-    /** Without the cache, each point read would load and decompress its file's index again. */
-    private final ReadOptions pointOptions = new ReadOptions();
-
-    RocksSnapshot() {
-      reader.excludeLaterFiles();
-      options.setSnapshot(snapshot).setFillCache(false).setValueSizeSoftLimit(MAX_MULTI_GET_BYTES);
-      pointOptions.setSnapshot(snapshot);
-    }
-
-    @Override
-    public byte @Nullable [] get(StoreTable table, byte[] key) {
-      return getWithOptions(pointOptions, table, key);
-    }
-
-    @Override
-    public IntFunction<byte @Nullable []> getAll(StoreTable table, List<byte[]> keys) {
-      if (keys.size() <= 1) {
-        return StoreSnapshot.super.getAll(table, keys);
-      }
-      // The point read caches the file indexes. Caching the data blocks too would double the cost.
-      byte[] firstValue = get(table, keys.getFirst());
-      List<byte[]> otherKeys = keys.subList(1, keys.size());
-      try {
-        List<byte[]> otherValues =
-            database.multiGetAsList(
-                options, Collections.nCopies(otherKeys.size(), getFamily(table)), otherKeys);
-        return index -> {
-          byte[] value =
-              index == 0
-                  ? firstValue
-                  : decodeRow(table, keys.get(index), otherValues.get(index - 1));
-          // The binding also returns null for a damaged block, and beyond the size limit.
-          return value == null ? get(table, keys.get(index)) : value;
-        };
-      } catch (RocksDBException e) {
-        throw RocksErrors.translate("read table=" + table, e, database);
-      }
-    }
-
-    @Override
-    public StoreCursor openCursor(
-        StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
-      return openCursorWithOptions(options, table, new KeyRange(from, toExclusive), reverse);
-    }
-
-    @Override
-    public void close() {
-      if (openSnapshots.remove(this)) {
-        options.close();
-        pointOptions.close();
-        database.releaseSnapshot(snapshot);
-        reader.close();
-      }
-    }
   }
 }

@@ -24,8 +24,8 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.HistogramType;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
@@ -46,15 +46,20 @@ public final class RocksStorage implements AutoCloseable {
   /** About the size of a full level 0. A smaller level below it would only add a rewrite. */
   private static final long BASE_LEVEL_BYTES = 1 << 30;
 
-  /** Bounds the writes that a sync of the write-ahead log can queue behind. */
+  /**
+   * Bounds a file's writes that a sync of the write-ahead log can queue behind. RocksDB also leaves
+   * the last 1 MiB of a file to its final sync.
+   */
   private static final int WRITE_BURST_BYTES = 256 << 10;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
 
-  // Each checkpoint adds one level-0 file per table. Merging more of them at once saves compaction
-  // work, but a seek reads all of them, whereas a point lookup skips them by their Bloom filters.
-  private static final int LEVEL0_FILE_COUNT = 8;
-  private static final int SEEK_LEVEL0_FILE_COUNT = 4;
+  // Each checkpoint adds one level-0 file per table, and their compaction rewrites the whole level
+  // below. Merging more of them at once saves that work, but a seek reads all of them, whereas a
+  // point lookup skips them by their Bloom filters. journal/sparse-heal.md has the measurements,
+  // and the reasons against universal compaction.
+  private static final int LEVEL0_FILE_COUNT = 16;
+  private static final int SEEK_LEVEL0_FILE_COUNT = 8;
 
   // A file with this many deletions among that many consecutive keys is compacted at once. A ratio
   // over the whole file would not do: about half of all ordinary posting writes are deletions.
@@ -84,7 +89,14 @@ public final class RocksStorage implements AutoCloseable {
    * checkpoint.
    */
   public RocksStorage(long memoryBytes) {
-    Cache cache = register(new LRUCache(memoryBytes, getCacheShardBits(memoryBytes), false, 0.5));
+    // Its lookups take no lock, so no request waits for a compaction thread of low priority.
+    Cache cache =
+        register(
+            new HyperClockCache(
+                memoryBytes,
+                /* estimatedEntryCharge= */ 0,
+                /* numShardBits= */ -1,
+                /* strictCapacityLimit= */ false));
     databaseOptions =
         register(new DBOptions())
             .setCreateIfMissing(true)
@@ -94,6 +106,7 @@ public final class RocksStorage implements AutoCloseable {
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxBackgroundJobs(FLUSH_THREADS_PER_STORE + COMPACTION_THREADS_PER_STORE)
             .setBytesPerSync(WRITE_BURST_BYTES)
+            .setStrictBytesPerSync(true)
             .setWritableFileMaxBufferSize(WRITE_BURST_BYTES)
             .setAllowFAllocate(false)
             .setMaxManifestFileSize(1 << 20)
@@ -206,11 +219,6 @@ public final class RocksStorage implements AutoCloseable {
             processStoreCount * COMPACTION_THREADS_PER_STORE, Priority.LOW);
   }
 
-  /** Compactions lock a shard of the cache for each block. A shard must hold many file indexes. */
-  private static int getCacheShardBits(long memoryBytes) {
-    return Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(memoryBytes >> 25), 2, 6);
-  }
-
   private ColumnFamilyOptions createFamilyOptions(StoreTable table, Cache cache) {
     var format =
         new BlockBasedTableConfig()
@@ -218,11 +226,19 @@ public final class RocksStorage implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    boolean isMostlyScanned = table == StoreTable.POSTINGS || table == StoreTable.STREAMS;
     if (table != StoreTable.POSTINGS) {
       format.setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
     }
-    int level0FileCount = isMostlyScanned ? SEEK_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT;
+    int level0FileCount =
+        switch (table) {
+          case RECORDS, POSTING_BLOCKS, CHANGES, IDEMPOTENCY -> LEVEL0_FILE_COUNT;
+          case POSTINGS, STREAMS, STAGING, METADATA -> SEEK_LEVEL0_FILE_COUNT;
+        };
+    // A block of postings already omits the prefixes that its keys share.
+    CompressionType compression =
+        table == StoreTable.POSTING_BLOCKS
+            ? CompressionType.NO_COMPRESSION
+            : CompressionType.LZ4_COMPRESSION;
     // The Java binding has the deletion collector only on Options, which is then copied.
     try (var options = new Options()) {
       options.setTablePropertiesCollectorFactory(
@@ -233,7 +249,7 @@ public final class RocksStorage implements AutoCloseable {
       return register(new ColumnFamilyOptions(options))
           .setTableFormatConfig(format)
           .setMergeOperator(register(new StringAppendOperator("")))
-          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setCompressionType(compression)
           .setLevelCompactionDynamicLevelBytes(true)
           .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
           .setLevel0FileNumCompactionTrigger(level0FileCount)

@@ -34,6 +34,7 @@ final class ValueFiles implements Closeable {
   /** RocksDB's current rows may have pointed into the file between these two versions. */
   private static final class FileState {
     final ValueFile file;
+    final FilePrefetcher prefetcher;
     final long addedVersion;
     volatile long retiredVersion = Long.MAX_VALUE;
     volatile boolean isCollectable;
@@ -41,6 +42,7 @@ final class ValueFiles implements Closeable {
     FileState(ValueFile file, long addedVersion) {
       this.file = file;
       this.addedVersion = addedVersion;
+      prefetcher = new FilePrefetcher(file.path());
     }
   }
 
@@ -120,6 +122,15 @@ final class ValueFiles implements Closeable {
     }
   }
 
+  /** Starts to read the value of a {@code row} that an open {@link Reader} covers. */
+  void prefetchValue(byte[] row) {
+    ValuePointer pointer = ValuePointer.decodePointer(row);
+    FileState state = pointer == null ? null : statesByNumber.get(pointer.fileNumber());
+    if (pointer != null && state != null) {
+      state.prefetcher.prefetchRange(pointer.offset(), pointer.length());
+    }
+  }
+
   /** Makes {@code files} readable, and lists them in the first batch that points into them. */
   void addFiles(List<ValueFile> files, WriteBatch batch) throws RocksDBException {
     for (ValueFile file : files) {
@@ -182,6 +193,7 @@ final class ValueFiles implements Closeable {
                   reader ->
                       reader.firstVersion <= retiredVersion
                           && reader.lastVersion >= state.addedVersion)) {
+        state.prefetcher.close();
         state.file.delete();
         statesByNumber.remove(state.file.number());
       }
@@ -199,6 +211,7 @@ final class ValueFiles implements Closeable {
   @Override
   public void close() throws IOException {
     for (FileState state : statesByNumber.values()) {
+      state.prefetcher.close();
       state.file.channel().close();
     }
   }

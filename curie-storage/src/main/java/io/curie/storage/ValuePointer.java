@@ -35,19 +35,34 @@ record ValuePointer(long fileNumber, int offset, int length) {
     return writer.writeVarInt(offset).writeVarInt(length).writeRaw(suffix).toByteArray();
   }
 
+  /** Returns the pointer of {@code row}, or null if the row holds its whole value. */
+  static @Nullable ValuePointer decodePointer(byte[] row) {
+    return hasMarker(row) ? readPointer(openAfterMarker(row)) : null;
+  }
+
+  private static boolean hasMarker(byte[] row) {
+    return row.length >= MARKER.length && row[0] == MARKER[0] && row[1] == MARKER[1];
+  }
+
+  private static ByteReader openAfterMarker(byte[] row) {
+    return new ByteReader(row, MARKER.length, row.length - MARKER.length);
+  }
+
+  private static @Nullable ValuePointer readPointer(ByteReader reader) {
+    long fileNumber = reader.readVarLong();
+    return fileNumber == NO_FILE
+        ? null
+        : new ValuePointer(fileNumber, reader.readVarInt(), reader.readVarInt());
+  }
+
   /** A row's value is that of {@code pointer}, if any, followed by {@code inlineBytes}. */
   record Row(@Nullable ValuePointer pointer, byte[] inlineBytes) {
     static Row decode(byte[] row) {
-      if (row.length < MARKER.length || row[0] != MARKER[0] || row[1] != MARKER[1]) {
+      if (!hasMarker(row)) {
         return new Row(null, row);
       }
-      var reader = new ByteReader(row, MARKER.length, row.length - MARKER.length);
-      long fileNumber = reader.readVarLong();
-      ValuePointer pointer =
-          fileNumber == NO_FILE
-              ? null
-              : new ValuePointer(fileNumber, reader.readVarInt(), reader.readVarInt());
-      return new Row(pointer, reader.readRaw(reader.remaining()));
+      ByteReader reader = openAfterMarker(row);
+      return new Row(readPointer(reader), reader.readRaw(reader.remaining()));
     }
   }
 }
