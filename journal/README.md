@@ -67,6 +67,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [replication-lag](replication-lag.md) | Why the lag diverged beside slow machines, and the flow control that lets it drain |
 | | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
 | | [tag-spool](tag-spool.md) | One pass for a catch-up's postings |
+| | [sparse-heal](sparse-heal.md) | Compaction settings, one bound for the posting logs, and what a sparse heal costs |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |

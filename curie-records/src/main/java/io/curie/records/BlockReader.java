@@ -152,6 +152,10 @@ final class BlockReader {
     return endOffset;
   }
 
+  int getTermLength() {
+    return termLength;
+  }
+
   int getKeyLength() {
     return keyLength;
   }
@@ -166,7 +170,7 @@ final class BlockReader {
   }
 
   void appendTo(BlockWriter writer) {
-    writer.append(key, keyLength, termLength, flags);
+    writer.append(key, 0, keyLength, termLength, flags);
   }
 
   /**

@@ -21,22 +21,37 @@ final class BlockWriter {
     output = new ByteWriter(expectedBytes);
   }
 
+  /** Writes an entry whose key ends with {@code suffixLength} bytes at {@code suffixOffset}. */
   static void writeEntry(
-      byte[] key, int sharedLength, int keyLength, int termLength, int flags, ByteWriter output) {
-    output.writeVarInt(sharedLength).writeVarInt(keyLength - sharedLength);
+      byte[] bytes,
+      int suffixOffset,
+      int suffixLength,
+      int sharedLength,
+      int termLength,
+      int flags,
+      ByteWriter output) {
+    output.writeVarInt(sharedLength).writeVarInt(suffixLength);
     output.writeVarInt(termLength).writeVarInt(flags);
-    output.writeRaw(key, sharedLength, keyLength - sharedLength);
+    output.writeRaw(bytes, suffixOffset, suffixLength);
   }
 
   void append(Posting posting) {
-    append(posting.key(), posting.key().length, posting.termLength(), posting.flags());
+    append(posting.key(), 0, posting.key().length, posting.termLength(), posting.flags());
   }
 
-  void append(byte[] key, int keyLength, int termLength, int flags) {
+  void append(byte[] bytes, int keyOffset, int keyLength, int termLength, int flags) {
     int sharedLength =
-        ShortKeys.countSharedBytes(key, 0, lastKey, 0, Math.min(keyLength, lastKeyLength));
-    writeEntry(key, sharedLength, keyLength, termLength, flags, output);
-    setLastKey(key, keyLength);
+        ShortKeys.countSharedBytes(
+            bytes, keyOffset, lastKey, 0, Math.min(keyLength, lastKeyLength));
+    writeEntry(
+        bytes,
+        keyOffset + sharedLength,
+        keyLength - sharedLength,
+        sharedLength,
+        termLength,
+        flags,
+        output);
+    setLastKey(bytes, keyOffset, keyLength);
   }
 
   /**
@@ -45,14 +60,14 @@ final class BlockWriter {
    */
   void appendRun(byte[] block, int startOffset, int endOffset, byte[] prefix, int prefixLength) {
     output.writeRaw(block, startOffset, endOffset - startOffset);
-    setLastKey(prefix, prefixLength);
+    setLastKey(prefix, 0, prefixLength);
   }
 
-  private void setLastKey(byte[] key, int keyLength) {
+  private void setLastKey(byte[] bytes, int keyOffset, int keyLength) {
     if (keyLength > lastKey.length) {
       lastKey = new byte[2 * keyLength];
     }
-    System.arraycopy(key, 0, lastKey, 0, keyLength);
+    System.arraycopy(bytes, keyOffset, lastKey, 0, keyLength);
     lastKeyLength = keyLength;
   }
 

@@ -4,6 +4,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Where;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
@@ -79,6 +80,7 @@ public final class IndexStore {
   private final Store store;
   private final TagStates tagStates;
   private final long bufferBytes;
+  private final PostingLogBudget logBudget;
   private final BlockCache blockCache;
   private final List<IndexWriter> writers = new ArrayList<>();
   private final IndexBuild build;
@@ -86,10 +88,11 @@ public final class IndexStore {
   private SortedRunCache sortedRuns = new SortedRunCache(DEFAULT_SORTED_RUN_BYTES);
   private int nextIndexId = FIRST_INDEX_ID;
 
-  IndexStore(Store store, BlockCache blockCache, long bufferBytes, TagStates tagStates) {
+  IndexStore(Store store, BlockCache blockCache, CacheBudget memory, TagStates tagStates) {
     this.tagStates = tagStates;
     this.store = store;
-    this.bufferBytes = bufferBytes;
+    bufferBytes = memory.getPostingBufferBytes();
+    logBudget = new PostingLogBudget(bufferBytes, memory.getPostingTagBytes());
     this.blockCache = blockCache;
     build = new IndexBuild(store, writers, BLOCKS_PER_BUILD_BATCH * getBlockBytes());
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
@@ -104,7 +107,6 @@ public final class IndexStore {
     if (store.get(StoreTable.METADATA, ROUTED_PREFIXES_KEY) != null) {
       store.delete(StoreTable.METADATA, ROUTED_PREFIXES_KEY);
     }
-    divideBuffer();
     store.setCheckpointListener(this::saveLogs);
   }
 
@@ -130,7 +132,6 @@ public final class IndexStore {
       }
     }
     build.closeOutdatedScan();
-    divideBuffer();
     saveState();
     trackReadyIndexes(histories);
   }
@@ -334,7 +335,7 @@ public final class IndexStore {
       leafCount += leaves.size();
       leafBytes += leaves.getSizeBytes() + leaves.estimateLeafBytes();
     }
-    return leafBytes + Math.min(bufferBytes, leafCount * MAX_BLOCK_BYTES);
+    return leafBytes + Math.min(logBudget.getMaxTotalBytes(), leafCount * MAX_BLOCK_BYTES);
   }
 
   @Nullable TermHistory findHistory(int partition) {
@@ -458,7 +459,7 @@ public final class IndexStore {
 
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
-    var tree = new PostingTree(store, blockCache, idPrefix, getBlockBytes(), tagStates);
+    var tree = new PostingTree(store, blockCache, idPrefix, getBlockBytes(), tagStates, logBudget);
     return new IndexWriter(store, layout, tree, buildPosition);
   }
 
@@ -467,9 +468,5 @@ public final class IndexStore {
       writer.getSpool().save();
       writer.getTree().flushLog();
     }
-  }
-
-  private void divideBuffer() {
-    writers.forEach(writer -> writer.getTree().setMaxLogBytes(bufferBytes / writers.size()));
   }
 }

@@ -71,13 +71,16 @@ final class Leaf {
   }
 
   static Leaf summarize(byte[] lowerBound, byte[] block, long blockPosition) {
-    var leaf = new Leaf(blockPosition, block.length, 0, new int[0]);
+    var counts = new PartitionCounts.Builder();
+    int flags = 0;
     for (var posting = new BlockReader(block); posting.isValid(); posting.advance()) {
-      if ((posting.getFlags() & Posting.REMOVAL) != 0) {
-        throw new InconsistentIndexException("an index lacks the posting of a stored record");
-      }
-      leaf.addToSummary(posting.getPartition(), posting.getFlags());
+      counts.addPosting(posting.getPartition(), posting.getFlags());
+      flags |= posting.getFlags();
     }
+    if ((flags & Posting.REMOVAL) != 0) {
+      throw new InconsistentIndexException("an index lacks the posting of a stored record");
+    }
+    var leaf = new Leaf(blockPosition, block.length, flags, counts.toCells());
     var first = new BlockReader(block);
     byte[] boundEnd = StoreKeys.getPrefixEnd(lowerBound);
     if (lowerBound.length > 0

@@ -15,18 +15,42 @@ final class PartitionCounts {
   private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
   private static final int CELL_TO_FLAGS_SHIFT = Posting.TAG_SHIFT - COUNT_BITS;
 
+  /** Builds the cells of a block, and mostly finds a posting's cell without a search. */
+  static final class Builder {
+    private static final int HASH_BITS = 8;
+
+    /** For each hash of an empty cell, the index of the cell that was last counted. */
+    private final int[] indexesByHash = new int[1 << HASH_BITS];
+
+    private int[] cells = new int[Long.SIZE];
+    private int cellCount;
+
+    void addPosting(int partition, int flags) {
+      int emptyCell = getEmptyCell(partition, flags);
+      int hash = (emptyCell * 0x9E3779B1) >>> (Integer.SIZE - HASH_BITS);
+      int index = indexesByHash[hash];
+      if (index >= cellCount || !acceptsChange(cells[index], emptyCell, 1)) {
+        index = findCell(cells, cellCount, emptyCell, 1);
+        indexesByHash[hash] = index;
+        if (index == cellCount) {
+          cells = cellCount == cells.length ? Arrays.copyOf(cells, 2 * cellCount) : cells;
+          cells[cellCount++] = emptyCell;
+        }
+      }
+      cells[index]++;
+    }
+
+    int[] toCells() {
+      return Arrays.copyOf(cells, cellCount);
+    }
+  }
+
   private PartitionCounts() {}
 
   /** Adds {@code change} to a count, and returns {@code cells} or a longer copy. */
   static int[] add(int[] cells, int partition, int flags, int change) {
-    int emptyCell = partition << Short.SIZE | (flags & Posting.TAGS) >>> CELL_TO_FLAGS_SHIFT;
-    int index = 0;
-    // The change must not carry into the tags, nor borrow from them.
-    while (index < cells.length
-        && ((cells[index] & ~COUNT_MASK) != emptyCell
-            || ((cells[index] + change) & ~COUNT_MASK) != emptyCell)) {
-      index++;
-    }
+    int emptyCell = getEmptyCell(partition, flags);
+    int index = findCell(cells, cells.length, emptyCell, change);
     if (index < cells.length) {
       cells[index] += change;
       return cells;
@@ -40,6 +64,24 @@ final class PartitionCounts {
     int[] result = Arrays.copyOf(cells, index + 1);
     result[index] = emptyCell + change;
     return result;
+  }
+
+  private static int getEmptyCell(int partition, int flags) {
+    return partition << Short.SIZE | (flags & Posting.TAGS) >>> CELL_TO_FLAGS_SHIFT;
+  }
+
+  /** Returns the index of the first cell that accepts {@code change}, or {@code cellCount}. */
+  private static int findCell(int[] cells, int cellCount, int emptyCell, int change) {
+    int index = 0;
+    while (index < cellCount && !acceptsChange(cells[index], emptyCell, change)) {
+      index++;
+    }
+    return index;
+  }
+
+  /** The change must not carry into the tags, nor borrow from them. */
+  private static boolean acceptsChange(int cell, int emptyCell, int change) {
+    return (cell & ~COUNT_MASK) == emptyCell && ((cell + change) & ~COUNT_MASK) == emptyCell;
   }
 
   static boolean hasTaggedCell(int[] cells, IntPredicate partitionFilter) {

@@ -77,9 +77,15 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
     return (flags & PENDING_REMOVAL) == 0 ? withTag(0) : withTag(0).toRemoval();
   }
 
+  /** The inverse of {@link #toPublishedChange}. */
+  Posting toPendingChange() {
+    int tag = isRemoval() ? PENDING_REMOVAL : PENDING_ADDITION;
+    return new Posting(key, termLength, (flags & ~REMOVAL) | tag);
+  }
+
   /** Appends an entry that {@link BlockReader} decodes without its predecessor. */
   void encode(ByteWriter writer) {
-    BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
+    BlockWriter.writeEntry(key, 0, key.length, /* sharedLength= */ 0, termLength, flags, writer);
   }
 
   @Override

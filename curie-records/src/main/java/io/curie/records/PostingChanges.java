@@ -38,13 +38,16 @@ record PostingChanges(
         && !terms.mayDiffer(before.prepared(), after.prepared())) {
       return NONE;
     }
-    if (base.equals(before.prepared()) && after.current().equals(after.prepared())) {
-      IndexTerms.Change change = layout.extractChange(storeKey, base, after.current());
+    // Most changes affect both versions alike, or are the first join of a record.
+    boolean isVisible = after.current().equals(after.prepared());
+    if (base.equals(before.prepared()) && (isVisible || base.equals(after.current()))) {
+      IndexTerms.Change change = layout.extractChange(storeKey, base, after.prepared());
       if (change == null) {
         return NONE;
       }
       if (!change.before().overflows() && !change.after().overflows()) {
-        return compareTerms(layout, storeKey, change.before(), change.after());
+        PostingChanges changes = compareTerms(layout, storeKey, change.before(), change.after());
+        return isVisible ? changes : changes.toTags();
       }
     }
     var currentBefore = new Version(base, layout.listPostings(storeKey, base));
@@ -75,6 +78,16 @@ record PostingChanges(
     layout.addMissingPostings(storeKey, before, after, Posting.REMOVAL, changes);
     layout.addMissingPostings(storeKey, after, before, 0, changes);
     return new PostingChanges(changes);
+  }
+
+  /** Returns the tagged postings, in order, whose publication makes these changes. */
+  private PostingChanges toTags() {
+    List<Posting> tags = new ArrayList<>(changes.size());
+    for (Posting change : changes) {
+      tags.add(change.toPendingChange());
+    }
+    tags.sort(null);
+    return new PostingChanges(tags);
   }
 
   /** Returns whether a posting of {@link #changes} has a tag. */

@@ -16,13 +16,15 @@ import java.util.function.ObjLongConsumer;
 final class PostingLog {
   private static final int CHUNK_BYTES = 16 << 10;
 
-  private record Chunk(long startPosition, long endPosition) {}
+  private record Chunk(long startPosition, long endPosition, int taggedBytes) {}
 
   private final Store store;
   private final byte[] keyPrefix;
   private final Queue<Chunk> storedChunks = new ArrayDeque<>();
   private final ByteWriter openChunk = new ByteWriter();
   private long openChunkPosition;
+  private int openTaggedBytes;
+  private long storedTaggedBytes;
 
   /** Opens the log, which ends at {@code minimumPosition} if all of it has been truncated. */
   PostingLog(Store store, byte[] keyPrefix, long minimumPosition) {
@@ -37,11 +39,14 @@ final class PostingLog {
       while (rows.next()) {
         long start = new ByteReader(rows.getKey(), keyPrefix.length, Long.BYTES).readLong();
         long position = start;
+        int taggedBytes = 0;
         for (var change = new BlockReader(rows.getValue()); change.isValid(); change.advance()) {
           visitor.accept(change.toPosting(), position);
-          position = start + change.getEndOffset();
+          long endPosition = start + change.getEndOffset();
+          taggedBytes += change.hasTag() ? (int) (endPosition - position) : 0;
+          position = endPosition;
         }
-        storedChunks.add(new Chunk(start, position));
+        addChunk(new Chunk(start, position, taggedBytes));
         openChunkPosition = position;
       }
     }
@@ -51,9 +56,15 @@ final class PostingLog {
     return openChunkPosition + openChunk.size();
   }
 
-  /** Appends the result of {@link Posting#encode}. */
-  void append(ByteWriter entry) {
-    openChunk.writeRaw(entry.array(), 0, entry.size());
+  /** Returns the size of the changes with a tag, in the chunks that have not been truncated. */
+  long getTaggedBytes() {
+    return storedTaggedBytes + openTaggedBytes;
+  }
+
+  /** Appends results of {@link Posting#encode}, of which {@code taggedBytes} have a tag. */
+  void append(ByteWriter entries, int taggedBytes) {
+    openChunk.writeRaw(entries.array(), 0, entries.size());
+    openTaggedBytes += taggedBytes;
     if (openChunk.size() >= CHUNK_BYTES) {
       flush();
     }
@@ -63,7 +74,8 @@ final class PostingLog {
   void flush() {
     if (openChunk.size() > 0) {
       store.insert(StoreTable.POSTINGS, encodeKey(openChunkPosition), openChunk.toByteArray());
-      storedChunks.add(new Chunk(openChunkPosition, getEndPosition()));
+      addChunk(new Chunk(openChunkPosition, getEndPosition(), openTaggedBytes));
+      openTaggedBytes = 0;
       openChunkPosition = getEndPosition();
       openChunk.truncate(0);
     }
@@ -72,8 +84,15 @@ final class PostingLog {
   /** Deletes the stored chunks that have no change from {@code position} on. */
   void truncate(long position) {
     while (!storedChunks.isEmpty() && storedChunks.element().endPosition() <= position) {
-      store.delete(StoreTable.POSTINGS, encodeKey(storedChunks.remove().startPosition()));
+      Chunk chunk = storedChunks.remove();
+      storedTaggedBytes -= chunk.taggedBytes();
+      store.delete(StoreTable.POSTINGS, encodeKey(chunk.startPosition()));
     }
+  }
+
+  private void addChunk(Chunk chunk) {
+    storedChunks.add(chunk);
+    storedTaggedBytes += chunk.taggedBytes();
   }
 
   private byte[] encodeKey(long position) {

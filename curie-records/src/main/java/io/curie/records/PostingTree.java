@@ -46,9 +46,6 @@ final class PostingTree {
   /** The merges that share a snapshot, a read and two hand-offs between threads. */
   private static final int BATCH_LEAF_COUNT = 16;
 
-  /** Merges start when a change reaches the oldest of this many parts of the log. */
-  private static final int LOG_PART_COUNT = 8;
-
   // Beyond either bound, a leaf is rewritten without waiting for another thread.
   private static final int MAX_CHANGED_BLOCKS_PER_LEAF = 2;
   private static final int MAX_LATER_CHANGE_COUNT = 512;
@@ -66,6 +63,7 @@ final class PostingTree {
   private final LeafList leaves = new LeafList();
   private final PostingView view;
   private final PostingLog log;
+  private final PostingLogBudget budget;
 
   /** The lower bounds of the leaves with changes, by the log position of their oldest change. */
   private final NavigableMap<Long, byte[]> changedLeaves = new TreeMap<>();
@@ -89,7 +87,6 @@ final class PostingTree {
 
   private boolean isBatchRunning;
   private boolean isDropped;
-  private long maxLogBytes;
   private long flushPosition;
 
   /** The flush has yet to check the bounds up to this key; empty once it has checked all. */
@@ -99,8 +96,14 @@ final class PostingTree {
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
   PostingTree(
-      Store store, BlockCache blockCache, byte[] idPrefix, int maxBlockBytes, TagStates tagStates) {
+      Store store,
+      BlockCache blockCache,
+      byte[] idPrefix,
+      int maxBlockBytes,
+      TagStates tagStates,
+      PostingLogBudget budget) {
     this.store = store;
+    this.budget = budget;
     this.blockCache = blockCache;
     this.maxBlockBytes = maxBlockBytes;
     headerPrefix = concatenate(idPrefix, new byte[] {'h'});
@@ -118,15 +121,21 @@ final class PostingTree {
             addToLeaf(leafIndex, change, position);
           }
         });
+    budget.addTree(this);
   }
 
-  /** Bounds the log, and with it the changes in memory and the time to open the tree. */
-  void setMaxLogBytes(long maxLogBytes) {
-    this.maxLogBytes = maxLogBytes;
-  }
-
+  /** Returns the current limit of {@link #getChargedBytes}. */
   long getMaxLogBytes() {
-    return maxLogBytes;
+    return budget.getLimitBytes();
+  }
+
+  /** Returns the part of the log that leaves need, and that counts toward the budget's capacity. */
+  long getChargedBytes() {
+    return Math.max(0, getChargedEndPosition() - Math.min(oldestPosition, log.getEndPosition()));
+  }
+
+  long getTaggedBytes() {
+    return log.getTaggedBytes();
   }
 
   /** Runs {@code callback} after the next batch of merges ends, or now if none is running. */
@@ -167,7 +176,7 @@ final class PostingTree {
   void applyChange(Posting change) {
     int leafIndex = leaves.find(change.key());
     Leaf leaf = addToLeaf(leafIndex, change, log.getEndPosition());
-    log.append(lastEntry);
+    log.append(lastEntry, change.hasTag() ? lastEntry.size() : 0);
     LeafMerge merge = leaf.getMerge();
     int changeBytes = leaf.getSortedBytes();
     boolean isUrgent = false;
@@ -176,9 +185,10 @@ final class PostingTree {
       rewriteLeaf(leafIndex);
     } else if (merge == null && changeBytes > getMaxChangeBytes(leaf)) {
       duePositions.add(leaf.getFirstChangePosition());
-      isUrgent = changeBytes > 2 * getMaxChangeBytes(leaf);
+      isUrgent = changeBytes > getMaxChangeBytes(leaf) + getHalfBlockBytes(leaf);
     }
     boundLog(1, isUrgent);
+    budget.recordChanges(this, 1);
   }
 
   /** Returns false if the leaf of {@code key} cannot take an {@link #applyRun} before a batch. */
@@ -205,20 +215,25 @@ final class PostingTree {
     Leaf leaf = getWritableLeaf(leafIndex, log.getEndPosition());
     leaf.addSortedChanges(run, log.getEndPosition());
     lastEntry.truncate(0);
+    int taggedBytes = 0;
     for (Posting change : run) {
+      int startOffset = lastEntry.size();
       change.encode(lastEntry);
+      taggedBytes += change.hasTag() ? lastEntry.size() - startOffset : 0;
       leaves.addPartition(change.getPartition());
     }
-    log.append(lastEntry);
+    log.append(lastEntry, taggedBytes);
     if (leaf.getSortedBytes() > getMaxChangeBytes(leaf)) {
       duePositions.add(leaf.getFirstChangePosition());
     }
     boundLog(run.size(), /* isUrgent= */ false);
+    budget.recordChanges(this, run.size());
   }
 
-  private void boundLog(int changeCount, boolean isUrgent) {
+  /** Makes room for {@code changeCount} changes, of this tree or of others with the same budget. */
+  void boundLog(int changeCount, boolean isUrgent) {
     int maxLeafCount = MAX_EXPIRED_LEAVES_PER_CHANGE * changeCount;
-    truncateLog(log.getEndPosition() - maxLogBytes, maxLeafCount);
+    truncateLog(getChargedEndPosition() - getMaxLogBytes(), maxLeafCount);
     expireChanges(maxLeafCount);
     startBatchIfDue(isUrgent);
   }
@@ -243,13 +258,11 @@ final class PostingTree {
   /** Returns the keys of the blocks that one step of a scan from {@code position} reads. */
   List<byte[]> listScannedBlocks(byte[] position) {
     List<byte[]> blockKeys = new ArrayList<>();
-    var budget = new StepBudget();
-    for (int index = leaves.find(position);
-        index < leaves.size() && !budget.isExhausted();
-        index++) {
+    var step = new StepBudget();
+    for (int index = leaves.find(position); index < leaves.size() && !step.isExhausted(); index++) {
       blockKeys.add(getBlockKey(index));
-      budget.chargeRow(leaves.get(index).getBlockBytes());
-      budget.chargePostings(leaves.get(index).getPostingCount());
+      step.chargeRow(leaves.get(index).getBlockBytes());
+      step.chargePostings(leaves.get(index).getPostingCount());
     }
     return blockKeys;
   }
@@ -325,6 +338,7 @@ final class PostingTree {
   /** Deletes the tree from the store. It must not be used afterward. */
   void drop() {
     isDropped = true;
+    budget.removeTree(this);
     duePositions.clear();
     store.deletePrefix(StoreTable.POSTING_BLOCKS, view.idPrefix());
     store.deletePrefix(StoreTable.POSTINGS, view.idPrefix());
@@ -341,14 +355,30 @@ final class PostingTree {
     return view.encodeBlockKey(leaves.getLowerBound(leafIndex));
   }
 
-  /** Relative to the block's size, so that removals cannot leave a long run of emptied leaves. */
+  /** A leaf with tags collects more changes, because the {@link TagSweep} will rewrite it. */
   private int getMaxChangeBytes(Leaf leaf) {
+    return leaf.mayHaveFlags(Posting.TAGS)
+        ? Math.min(3 * getHalfBlockBytes(leaf), maxBlockBytes + maxBlockBytes / 4)
+        : getHalfBlockBytes(leaf);
+  }
+
+  /** Relative to the block's size, so that removals cannot leave a long run of emptied leaves. */
+  private int getHalfBlockBytes(Leaf leaf) {
     return Math.max(leaf.getBlockBytes(), maxBlockBytes / 4) / 2;
+  }
+
+  private long getChargedEndPosition() {
+    return log.getEndPosition() - budget.getExemptBytes(log.getTaggedBytes());
+  }
+
+  /** Returns the position below which changes are in the oldest of {@code partCount} parts. */
+  private long getExpiryPosition(int partCount) {
+    return getChargedEndPosition() - getMaxLogBytes() + getMaxLogBytes() / partCount;
   }
 
   /** Makes the leaves due whose oldest changes must soon leave the log. */
   private void expireChanges(int maxLeafCount) {
-    long endPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT;
+    long endPosition = getExpiryPosition(PostingLogBudget.LOG_PART_COUNT);
     for (int count = 0; count < maxLeafCount && expiredPosition < endPosition; count++) {
       Long position = changedLeaves.ceilingKey(expiredPosition);
       expiredPosition = position == null ? log.getEndPosition() : position;
@@ -360,7 +390,7 @@ final class PostingTree {
 
   /** An incomplete batch starts if {@code isUrgent}, or if half of a leaf's time has passed. */
   private void startBatchIfDue(boolean isUrgent) {
-    long urgentPosition = log.getEndPosition() - maxLogBytes + maxLogBytes / LOG_PART_COUNT / 2;
+    long urgentPosition = getExpiryPosition(2 * PostingLogBudget.LOG_PART_COUNT);
     if (isBatchRunning
         || duePositions.isEmpty()
         || !(isUrgent

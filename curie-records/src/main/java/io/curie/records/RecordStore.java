@@ -59,12 +59,7 @@ public final class RecordStore {
     revisions = new Revisions(store);
     rows = new RecordRows(store, cache, revisions);
     var migration = IndexMigration.start(store, IndexStore.STATE_KEY);
-    var indexes =
-        new IndexStore(
-            store,
-            new BlockCache(values),
-            memory.getPostingBufferBytes(),
-            revisions.getTagStates());
+    var indexes = new IndexStore(store, new BlockCache(values), memory, revisions.getTagStates());
     derived = new DerivedData(store, indexes);
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);

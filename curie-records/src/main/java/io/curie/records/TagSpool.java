@@ -44,13 +44,16 @@ final class TagSpool {
   private static final int MAX_BOUND_BYTES = 64;
 
   /** The changes that start the spool, as a part of the tree's log. */
-  private static final int LOG_TO_THRESHOLD_RATIO = 4;
+  private static final int LOG_TO_THRESHOLD_RATIO = 16;
 
   /** The open chunks of all buckets, as a part of the tree's log. */
   private static final int LOG_TO_BUFFER_RATIO = 32;
 
   /** A small log would otherwise make each change a row of its own. */
   private static final int MIN_CHUNK_BYTES = 512;
+
+  /** Bounds the heap of a batch. */
+  private static final int MAX_CHUNK_BYTES = 16 << 10;
 
   private static final int MAX_BATCH_CHUNK_COUNT = 256;
 
@@ -181,8 +184,8 @@ final class TagSpool {
     }
     partitions.set(partition);
     change.encode(bucket.openChunk);
-    if (bucket.openChunk.size()
-        >= Math.max(MIN_CHUNK_BYTES, tree.getMaxLogBytes() / LOG_TO_BUFFER_RATIO / BUCKET_COUNT)) {
+    long chunkBytes = tree.getMaxLogBytes() / LOG_TO_BUFFER_RATIO / BUCKET_COUNT;
+    if (bucket.openChunk.size() >= Math.clamp(chunkBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)) {
       bucket.storeOpenChunk();
       if (bucket.isClosing()) {
         shrinkBucket(bucket);
@@ -384,26 +387,16 @@ final class TagSpool {
   /** Returns their net effect, after its first {@code skippedCount} changes. Thread-safe. */
   private static BlockReader sortChunks(KeySnapshot chunks, int chunkCount, int skippedCount) {
     IntFunction<byte @Nullable []> rows = chunks.readValues();
-    List<Posting> changes = new ArrayList<>();
-    int byteCount = 0;
+    var changes = new ByteWriter();
     for (int index = 0; index < chunkCount; index++) {
-      byte[] chunk = PostingView.requireBlock(rows.apply(index));
-      byteCount += chunk.length;
-      for (var reader = new BlockReader(chunk); reader.isValid(); reader.advance()) {
-        changes.add(reader.toPosting());
-      }
+      changes.writeRaw(PostingView.requireBlock(rows.apply(index)));
     }
-    changes.sort(null);
-    var block = new BlockWriter(byteCount);
-    int count = 0;
-    for (int index = 0; index < changes.size(); index++) {
-      if (index + 1 < changes.size() && changes.get(index).compareTo(changes.get(index + 1)) == 0) {
-        index++; // The sort is stable, and the changes of one posting alternate.
-      } else if (count++ >= skippedCount) {
-        block.append(changes.get(index));
-      }
+    var sorted =
+        new BlockReader(new UnsortedChanges(changes.array(), changes.size()).sortNetEffect());
+    for (int count = 0; count < skippedCount; count++) {
+      sorted.advance();
     }
-    return new BlockReader(block.toBytes());
+    return sorted;
   }
 
   /** Does a part of the drain without waiting for another thread. The spool must not be empty. */

@@ -174,8 +174,8 @@ final class PostingTreeTest {
             new BlockCache(new ValueCache(1 << 16, 64)),
             new byte[] {16},
             blockBytes,
-            new TagStates());
-    tree.setMaxLogBytes(logBytes);
+            new TagStates(),
+            new PostingLogBudget(logBytes, 0));
     store.setCheckpointListener(tree::flushLog);
   }
 

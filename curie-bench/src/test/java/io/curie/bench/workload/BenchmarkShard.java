@@ -69,7 +69,7 @@ final class BenchmarkShard implements AutoCloseable, TagSweep.Pacer {
   }
 
   static int getPartition(RecordKey key) {
-    return Math.floorMod(key.hashCode() * 0x9E3779B1 >> 8, PARTITION_COUNT);
+    return Math.floorMod((key.hashCode() * 0x9E3779B1) >> 8, PARTITION_COUNT);
   }
 
   /** The posting buffer has an absolute maximum, so the heap is derived from the scaled buffer. */

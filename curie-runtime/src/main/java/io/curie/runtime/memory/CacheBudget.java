@@ -8,7 +8,7 @@ package io.curie.runtime.memory;
  */
 public record CacheBudget(long heapBytes, long nativeBytes) {
   private static final long MIN_ENGINE_BYTES = 256 << 20;
-  private static final long MAX_POSTING_BUFFER_BYTES = 64 << 20;
+  private static final long MAX_POSTING_BUFFER_BYTES = 256 << 20;
 
   /** Returns the budget of one of {@code shardCount} shards that share {@code nodeNativeBytes}. */
   public static CacheBudget forShard(MemoryBudget memory, long nodeNativeBytes, int shardCount) {
@@ -29,13 +29,24 @@ public record CacheBudget(long heapBytes, long nativeBytes) {
     return heapBytes * 3 / 32;
   }
 
-  /** Replaying the maximum from the posting logs after a restart takes about a second. */
+  /**
+   * Returns the size of the indexes' logs of changes. A restart replays them, which takes a few
+   * seconds for the maximum.
+   */
   public long getPostingBufferBytes() {
-    return Math.min(heapBytes / 8, MAX_POSTING_BUFFER_BYTES);
+    return Math.min(heapBytes / 6, MAX_POSTING_BUFFER_BYTES);
+  }
+
+  /**
+   * Returns what a catch-up may add to {@link #getPostingBufferBytes}. Its changes are sorted, and
+   * so take half of that on the heap.
+   */
+  public long getPostingTagBytes() {
+    return getPostingBufferBytes();
   }
 
   /** Returns the heap that encoded records and blocks of postings share. */
   public long getEncodedBytes() {
-    return heapBytes - getObjectBytes() - getPostingBufferBytes();
+    return heapBytes - getObjectBytes() - getPostingBufferBytes() - getPostingTagBytes() / 2;
   }
 }
