@@ -117,7 +117,7 @@ final class DamagedSiteTest {
   @Test
   void nodeWithAnUnwritableAuditLogDoesNotReportItsSiteAsReady() throws Exception {
     stopNodes(0);
-    Path journal = getDataDirectory(0).resolve("audit-journal-0");
+    Path journal = getDataDirectory(0).resolve("audit-journal-shard0");
     Files.delete(journal);
     Files.createDirectory(journal);
     startNodes(0);

@@ -53,7 +53,7 @@ final class CallAudit {
 
   /** Passes null to {@code callback}, possibly during this call, once the write may start. */
   void startWrite(Consumer<@Nullable Failure> callback) {
-    runningWrite = buffer.startWrite(() -> eventFactory.apply(null));
+    runningWrite = buffer.startWrite(eventFactory.apply(null).getFirst());
     buffer.awaitWrite(
         isWritten ->
             callback.accept(isWritten || AuditEvents.isDeferrable(request) ? null : UNWRITABLE));
@@ -61,20 +61,29 @@ final class CallAudit {
 
   /** Passes {@code response} or its replacement to {@code sender}, possibly during this call. */
   void finishCall(Response response, ConnectionLimits limits, Consumer<Response> sender) {
+    boolean isAudited = isAudited(response);
+    if (isAudited) {
+      for (AuditEvent event : eventFactory.apply(response)) {
+        buffer.add(event, index -> AuditEvents.isKeyUnread(request, response, index));
+      }
+    }
     if (runningWrite != null) {
       buffer.endWrite(runningWrite);
     }
-    if (!isAudited(response)) {
+    if (!isAudited) {
       sender.accept(restrictAvailability(response));
-      return;
+    } else if (buffer.isWritten()) {
+      sender.accept(response);
+    } else {
+      holdResponse(response, limits, sender);
     }
+  }
+
+  private void holdResponse(Response response, ConnectionLimits limits, Consumer<Response> sender) {
     MemoryPool.Account memory = limits.openHeldResponseAccount();
     if (Gateway.isDiscardable(request) && !memory.tryAdd(ResponseSizes.estimateBytes(response))) {
       sender.accept(Gateway.OVERLOADED);
       return;
-    }
-    for (AuditEvent event : eventFactory.apply(response)) {
-      buffer.add(event, index -> AuditEvents.isKeyUnread(request, response, index));
     }
     buffer.awaitWrite(
         isWritten -> {

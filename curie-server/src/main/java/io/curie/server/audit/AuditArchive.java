@@ -9,6 +9,7 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.common.hash.Hashing;
 import io.curie.storage.FileSync;
+import io.netty.buffer.Unpooled;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -189,7 +190,11 @@ final class AuditArchive {
       if (temporaryFiles.put(series, path) == null && replaced != null) {
         Files.copy(replaced.path(), path);
       }
-      Files.write(path, AuditFiles.compressFrame(entry.getValue().toByteArray()), CREATE, APPEND);
+      Files.write(
+          path,
+          AuditFiles.compressFrame(Unpooled.wrappedBuffer(entry.getValue().toByteArray())),
+          CREATE,
+          APPEND);
     }
     linesByCredential.clear();
   }

@@ -7,13 +7,13 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects one shard's events, and hands them to the log's thread once that has written the
- * previous batch, so batches grow with the load.
+ * Writes one shard's events to its {@link AuditJournal}, so that no request waits for another
+ * thread. Once per period it hands a batch over to the log's thread: the journal's new records, and
+ * the events that the journal could not take. Only the requests of the latter wait for that batch.
  */
 public final class AuditBuffer {
   /**
@@ -26,37 +26,44 @@ public final class AuditBuffer {
 
   /** A write whose start is recorded unless it ends soon. */
   public static final class RunningWrite {
-    private final long id;
+    private final long journalOffset;
 
-    /** Is null once the log has another event of the write. */
-    private @Nullable Supplier<List<AuditEvent>> startEvents;
+    /** Whether the journal has the start, and has not handed it over. */
+    private boolean isCancelable;
 
-    private RunningWrite(long id, Supplier<List<AuditEvent>> startEvents) {
-      this.id = id;
-      this.startEvents = startEvents;
+    private RunningWrite(long journalOffset) {
+      this.journalOffset = journalOffset;
     }
   }
 
   private final KeyQuota keyQuota = new KeyQuota();
+  private final EventEncoder encoder = new EventEncoder();
   private final AuditLog log;
   private final Runnable flushTrigger;
   private final Executor executor;
+  private final Queue<RunningWrite> runningWrites = new ArrayDeque<>();
 
-  /** The callbacks that wait for each batch that the log has not answered, oldest first. */
-  private final Queue<List<Consumer<Boolean>>> batchCallbacks = new ArrayDeque<>();
+  /** Is null until the log's thread has recovered the events of the previous process. */
+  private volatile @Nullable AuditJournal journal;
+
+  /** The callbacks that wait for the batch that the log has not answered, or null without one. */
+  private @Nullable List<Consumer<Boolean>> batchCallbacks;
 
   private List<Consumer<Boolean>> callbacks = new ArrayList<>();
   private int stalledPeriodCount;
   private volatile boolean isStalled;
-  private List<AuditEvent> events = new ArrayList<>();
-  private List<AuditLog.WriteMark> writeMarks = new ArrayList<>();
+
+  /** The events of the next batch, which are not in the journal. */
+  private List<AuditEvent> queuedEvents = new ArrayList<>();
+
   private int itemCount;
+  private long handedOverOffset;
 
-  /** The writes that have started since the last period. */
-  private List<RunningWrite> recentWrites = new ArrayList<>();
+  /** The journal's end at the last period. */
+  private long periodOffset;
 
-  /** Those of the period before. */
-  private List<RunningWrite> olderWrites = List.of();
+  /** Its end at the period before. Writes that started before it have run for a whole period. */
+  private long previousPeriodOffset;
 
   /**
    * @param triggerFactory returns a trigger that runs its argument after the shard's current tasks
@@ -68,6 +75,15 @@ public final class AuditBuffer {
     flushTrigger = triggerFactory.apply(this::appendBatchIfIdle);
   }
 
+  boolean hasJournal() {
+    return journal != null;
+  }
+
+  /** Thread-safe. */
+  void setJournal(AuditJournal emptyJournal) {
+    journal = emptyJournal;
+  }
+
   /** Returns whether the log's writes fail or hang. Thread-safe. */
   public boolean isUnwritable() {
     return isStalled || log.isFailing();
@@ -75,19 +91,25 @@ public final class AuditBuffer {
 
   /** Returns whether a callback of {@link #awaitWrite} may not have run. */
   public boolean hasWaitingCallbacks() {
-    return !callbacks.isEmpty() || !batchCallbacks.isEmpty();
+    return !callbacks.isEmpty() || batchCallbacks != null;
+  }
+
+  /** Returns whether {@link #awaitWrite} would pass true to its callback at once. */
+  public boolean isWritten() {
+    return queuedEvents.isEmpty() && !isUnwritable();
   }
 
   /**
-   * Tells {@code callback}, possibly during this call, whether the events of the preceding {@link
+   * Tells {@code callback}, possibly during this call, whether the events of this task's {@link
    * #add} or {@link #startWrite} calls would survive a crash. If not, the log writes them later.
    */
   public void awaitWrite(Consumer<Boolean> callback) {
     if (isUnwritable()) {
       callback.accept(false);
+    } else if (queuedEvents.isEmpty()) {
+      callback.accept(true);
     } else {
       callbacks.add(callback);
-      flushTrigger.run();
     }
   }
 
@@ -97,7 +119,6 @@ public final class AuditBuffer {
       log.countLostEvent();
     } else {
       add(event);
-      flushTrigger.run();
     }
   }
 
@@ -117,72 +138,75 @@ public final class AuditBuffer {
 
   /** {@code isUnreadIndex} selects the keys of a read that returned no record. */
   public void add(AuditEvent event, IntPredicate isUnreadIndex) {
-    int keyItemCount = countKeyItems(event);
-    AuditEvent bounded = event;
-    if (event.isForbidden() || keyItemCount > event.keys().size()) {
-      bounded = keyQuota.limitKeys(event, isUnreadIndex);
-      keyItemCount = countKeyItems(bounded);
-    }
-    if (event.isTransfer() && isUnwritable() && log.isHalfFull(itemCount + keyItemCount)) {
+    AuditEvent bounded = keyQuota.limitKeys(event, isUnreadIndex);
+    if (!event.isTransfer()) {
+      if (!tryJournal(bounded)) {
+        queueEvent(bounded);
+      }
+    } else if (isUnwritable() && log.isHalfFull(itemCount + countKeyItems(bounded))) {
       // A salvage continues, so its keys must not fill the queue.
-      bounded = event.retainKeys(List.of());
-      keyItemCount = 0;
+      queueEvent(event.retainKeys(List.of()));
+    } else {
+      queueEvent(bounded);
     }
-    events.add(bounded);
-    itemCount += 1 + keyItemCount;
   }
 
   /**
-   * Records the one event of {@code startEvents} at the second flush from now or after a crash,
-   * unless the write has ended.
+   * Records {@code startEvent} at the second flush from now or after a crash, unless the write has
+   * ended. If the journal cannot take it, it is recorded in any case.
    */
-  public RunningWrite startWrite(Supplier<List<AuditEvent>> startEvents) {
-    var write = new RunningWrite(log.createWriteId(), startEvents);
-    recentWrites.add(write);
-    AuditEvent event = startEvents.get().getFirst();
-    writeMarks.add(new AuditLog.WriteMark(write.id, event));
-    itemCount += 1 + countKeyItems(event);
+  public RunningWrite startWrite(AuditEvent startEvent) {
+    var write = new RunningWrite(getJournalEndOffset());
+    if (tryJournal(startEvent)) {
+      write.isCancelable = true;
+      runningWrites.add(write);
+    } else {
+      queueEvent(startEvent);
+    }
     return write;
   }
 
-  /** The same task must add the write's event, unless the write had no effect. */
+  /** The same task must have added the write's event, unless the write had no effect. */
   public void endWrite(RunningWrite write) {
-    if (write.startEvents != null) {
-      write.startEvents = null;
-      writeMarks.add(new AuditLog.WriteMark(write.id, null));
-      itemCount++;
+    if (queuedEvents.isEmpty()) {
+      cancelStart(write);
+    } else {
+      callbacks.add(
+          isWritten -> {
+            if (isWritten) {
+              cancelStart(write);
+            }
+          });
     }
   }
 
-  /** The shard's thread must have stopped. */
-  void flushAll() {
-    recordOlderWrites();
-    recordOlderWrites();
-    appendBatch();
-  }
-
-  /** Runs once per period. */
-  void flush() {
-    if (!batchCallbacks.isEmpty() && !isStalled) {
-      isStalled = ++stalledPeriodCount >= MAX_STALLED_PERIOD_COUNT;
-    }
-    recordOlderWrites();
-    appendBatchIfIdle();
-    if (isStalled) {
-      batchCallbacks.forEach(waiting -> runCallbacks(waiting, /* isWritten= */ false));
-      runCallbacks(callbacks, /* isWritten= */ false);
+  private void cancelStart(RunningWrite write) {
+    AuditJournal current = journal;
+    if (write.isCancelable && current != null) {
+      write.isCancelable = false;
+      current.cancelRecord(write.journalOffset);
     }
   }
 
-  private void recordOlderWrites() {
-    for (RunningWrite write : olderWrites) {
-      if (write.startEvents != null) {
-        write.startEvents.get().forEach(this::add);
-        endWrite(write);
-      }
+  private boolean tryJournal(AuditEvent event) {
+    AuditJournal current = journal;
+    if (current == null || !current.tryAppend(encoder.encodeLines(List.of(event)))) {
+      return false;
     }
-    olderWrites = recentWrites;
-    recentWrites = new ArrayList<>();
+    if (isHalfFull(current)) {
+      flushTrigger.run();
+    }
+    return true;
+  }
+
+  private static boolean isHalfFull(AuditJournal current) {
+    return current.getEndOffset() - current.getStartOffset() > current.getCapacityBytes() / 2;
+  }
+
+  private void queueEvent(AuditEvent event) {
+    queuedEvents.add(event);
+    itemCount += 1 + countKeyItems(event);
+    flushTrigger.run();
   }
 
   private static int countKeyItems(AuditEvent event) {
@@ -193,37 +217,80 @@ public final class AuditBuffer {
     return count;
   }
 
+  private long getJournalEndOffset() {
+    AuditJournal current = journal;
+    return current == null ? 0 : current.getEndOffset();
+  }
+
+  /** The shard's thread must have stopped. */
+  void flushAll() {
+    previousPeriodOffset = Long.MAX_VALUE;
+    appendBatch();
+  }
+
+  /** Runs once per period. */
+  void flush() {
+    List<Consumer<Boolean>> waiting = batchCallbacks;
+    if (waiting != null && !isStalled) {
+      isStalled = ++stalledPeriodCount >= MAX_STALLED_PERIOD_COUNT;
+    }
+    previousPeriodOffset = periodOffset;
+    periodOffset = getJournalEndOffset();
+    appendBatchIfIdle();
+    if (waiting != null && isStalled) {
+      runCallbacks(waiting, /* isWritten= */ false);
+      runCallbacks(callbacks, /* isWritten= */ false);
+    }
+  }
+
   /** With one batch at a time, a callback waits for at most two, each within the stall limit. */
   private void appendBatchIfIdle() {
-    if (batchCallbacks.isEmpty()) {
+    if (batchCallbacks == null) {
       appendBatch();
     }
   }
 
-  private void finishBatch(boolean isWritten) {
+  private void appendBatch() {
+    long endOffset = expireStarts();
+    if (itemCount > 0 || endOffset > handedOverOffset) {
+      List<Consumer<Boolean>> waiting = callbacks;
+      batchCallbacks = waiting;
+      callbacks = new ArrayList<>();
+      log.append(
+          new AuditLog.Batch(journal, endOffset, queuedEvents, itemCount),
+          isWritten -> executor.execute(() -> finishBatch(waiting, isWritten)));
+      handedOverOffset = endOffset;
+      queuedEvents = new ArrayList<>();
+      itemCount = 0;
+    }
+  }
+
+  /** Returns the offset of the first start that may still be canceled, or the journal's end. */
+  private long expireStarts() {
+    for (; !runningWrites.isEmpty(); runningWrites.remove()) {
+      RunningWrite write = runningWrites.element();
+      if (write.isCancelable && write.journalOffset >= previousPeriodOffset) {
+        return write.journalOffset;
+      }
+      write.isCancelable = false;
+    }
+    return getJournalEndOffset();
+  }
+
+  private void finishBatch(List<Consumer<Boolean>> waiting, boolean isWritten) {
     stalledPeriodCount = 0;
     isStalled = false;
-    runCallbacks(batchCallbacks.remove(), isWritten);
-    flushTrigger.run();
+    batchCallbacks = null;
+    runCallbacks(waiting, isWritten);
+    if (!queuedEvents.isEmpty()) {
+      flushTrigger.run();
+    }
   }
 
   private static void runCallbacks(List<Consumer<Boolean>> waiting, boolean isWritten) {
-    waiting.forEach(callback -> callback.accept(isWritten));
+    // A callback may end a write, which adds another callback.
+    List<Consumer<Boolean>> due = List.copyOf(waiting);
     waiting.clear();
-  }
-
-  private void appendBatch() {
-    if (itemCount > 0) {
-      batchCallbacks.add(callbacks);
-      callbacks = new ArrayList<>();
-      log.append(
-          events,
-          writeMarks,
-          itemCount,
-          isWritten -> executor.execute(() -> finishBatch(isWritten)));
-      events = new ArrayList<>();
-      writeMarks = new ArrayList<>();
-      itemCount = 0;
-    }
+    due.forEach(callback -> callback.accept(isWritten));
   }
 }

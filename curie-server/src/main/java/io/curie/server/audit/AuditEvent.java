@@ -65,9 +65,10 @@ public record AuditEvent(
   }
 
   /** Writes one line. The caller formats the time, which consecutive events mostly share. */
-  void writeTo(JsonGenerator json, String time) throws IOException {
+  void writeTo(JsonGenerator json, char[] time) throws IOException {
     json.writeStartObject();
-    writeMember(json, TIME, time);
+    json.writeFieldName(TIME);
+    json.writeString(time, 0, time.length);
     writeMember(json, CREDENTIAL, credential);
     if (user != null) {
       writeMember(json, USER, user);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.curie.storage.FileSync;
+import io.netty.buffer.ByteBuf;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,11 +41,11 @@ final class AuditFiles {
     this.maxFileBytes = maxFileBytes;
   }
 
-  static byte[] compressFrame(byte[] lines) throws IOException {
+  static byte[] compressFrame(ByteBuf lines) throws IOException {
     var frame = new ByteArrayOutputStream();
     try (var output =
         new ZstdOutputStreamNoFinalizer(frame, RecyclingBufferPool.INSTANCE, ZSTD_LEVEL)) {
-      output.write(lines);
+      output.write(lines.array(), lines.arrayOffset(), lines.writerIndex());
     }
     return frame.toByteArray();
   }
@@ -61,7 +62,7 @@ final class AuditFiles {
   }
 
   /** Returns the frame's size. A failure leaves no torn frame, which would hide all later ones. */
-  int writeFrame(byte[] lines) throws IOException {
+  int writeFrame(ByteBuf lines) throws IOException {
     FileChannel output = Objects.requireNonNull(file);
     ByteBuffer frame = ByteBuffer.wrap(compressFrame(lines));
     long offset = output.size();

@@ -1,126 +1,179 @@
 package io.curie.server.audit;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.primitives.Bytes;
-import java.io.ByteArrayOutputStream;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.zip.CRC32C;
 
 /**
- * Holds the newest events uncompressed until they are enough to compress well, and the events of
- * running writes, which only a crash adds to the log. It alternates between two files, which it
- * never syncs. Confined to the log's thread.
+ * One shard's newest events, in a ring buffer that is mapped to a file. A line survives a crash of
+ * the process once {@link #tryAppend} has returned. The file is never synced.
  *
- * <pre>line = event | "+" id " " event (a write starts) | "-" id (the log has an event of it)</pre>
+ * <pre>
+ * file   = startOffset:int64 ring
+ * record = length:int32 checksum:int32 line padding (to a multiple of 8 bytes)
+ * </pre>
+ *
+ * <p>An offset counts the bytes of all laps. The checksum is the line's CRC-32C plus its offset in
+ * units of 8 bytes, so a record of an earlier lap is invalid. A canceled record's length is
+ * negated.
+ *
+ * <p>The shard appends and cancels. The log's thread reads and releases the records before an
+ * offset that the shard has handed over.
  */
 final class AuditJournal {
-  private final List<Path> paths;
-  private final List<FileChannel> files = new ArrayList<>();
-  private final Map<Long, byte[]> startLinesById = new LinkedHashMap<>();
-  private final ByteArrayOutputStream bufferedLines = new ByteArrayOutputStream();
-  private int currentIndex;
-  private boolean isCompact;
+  private static final int HEADER_BYTES = Long.BYTES;
 
-  /** The names of the files start with {@code prefix}. */
-  AuditJournal(Path prefix) {
-    paths = List.of(Path.of(prefix + "-0"), Path.of(prefix + "-1"));
+  private final ByteBuffer file;
+  private final int capacityBytes;
+  private final CRC32C appendChecksum = new CRC32C();
+  private volatile long startOffset;
+  private long endOffset;
+
+  private AuditJournal(ByteBuffer file) {
+    this.file = file;
+    capacityBytes = file.capacity() - HEADER_BYTES;
+    startOffset = file.getLong(0);
   }
 
-  /** Returns the events that an earlier process has left, including its interrupted writes. */
-  byte[] readEvents() throws IOException {
-    List<String> lines = new ArrayList<>();
-    for (Path path : paths) {
-      lines.addAll(readLines(path));
-    }
-    Set<String> endedIds = new HashSet<>();
-    lines.stream()
-        .filter(line -> line.startsWith("-"))
-        .forEach(end -> endedIds.add(end.substring(1)));
-    var events = new StringBuilder();
-    for (String line : lines) {
-      int offset = line.indexOf('{');
-      if (offset == 0
-          || (offset > 1 && line.startsWith("+") && endedIds.add(line.substring(1, offset - 1)))) {
-        events.append(line, offset, line.length()).append('\n');
+  /** Writes every block of the file, so that no append needs disk space. */
+  static AuditJournal create(Path path, int capacityBytes) throws IOException {
+    int fileBytes = HEADER_BYTES + alignLength(capacityBytes);
+    try (var channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE)) {
+      ByteBuffer zeros = ByteBuffer.allocate(fileBytes);
+      while (zeros.hasRemaining()) {
+        channel.write(zeros);
       }
-    }
-    return events.toString().getBytes(ISO_8859_1);
-  }
-
-  private static List<String> readLines(Path path) throws IOException {
-    try {
-      String text = Files.readString(path, ISO_8859_1);
-      // A power failure can leave zeros in place of the blocks that were not written.
-      int zeroOffset = text.indexOf(0);
-      int length = text.lastIndexOf('\n', zeroOffset < 0 ? text.length() : zeroOffset) + 1;
-      return text.substring(0, length).lines().toList();
-    } catch (NoSuchFileException _) {
-      return List.of();
+      return new AuditJournal(channel.map(FileChannel.MapMode.READ_WRITE, 0, fileBytes));
     }
   }
 
-  void addStart(long id, byte[] eventLine) {
-    byte[] line = Bytes.concat(("+" + id + " ").getBytes(ISO_8859_1), eventLine);
-    startLinesById.put(id, line);
-    bufferedLines.writeBytes(line);
+  /** Adds the lines that an earlier process has left in {@code path}, up to a torn record. */
+  static void recoverLines(Path path, ByteBuf lines) throws IOException {
+    byte[] content = Files.readAllBytes(path);
+    if (content.length <= HEADER_BYTES || content.length % HEADER_BYTES != 0) {
+      return;
+    }
+    var journal = new AuditJournal(ByteBuffer.wrap(content));
+    var checksum = new CRC32C();
+    long offset = journal.startOffset;
+    long maxOffset = offset + journal.capacityBytes;
+    while (offset >= 0 && offset % HEADER_BYTES == 0 && offset < maxOffset) {
+      int index = journal.getIndex(offset);
+      int signedLength = journal.file.getInt(index);
+      long length = Math.abs((long) signedLength);
+      if (length == 0 || offset + HEADER_BYTES + length > maxOffset) {
+        return;
+      }
+      int lineOffset = lines.writerIndex();
+      journal.copyLine(offset, (int) length, lines);
+      boolean isValid =
+          journal.file.getInt(index + Integer.BYTES)
+              == computeChecksum(checksum, offset, lines.array(), lineOffset, (int) length);
+      if (!isValid || signedLength < 0) {
+        lines.writerIndex(lineOffset);
+      }
+      if (!isValid) {
+        return;
+      }
+      offset += HEADER_BYTES + alignLength((int) length);
+    }
   }
 
-  void addEnd(long id) {
-    startLinesById.remove(id);
-    bufferedLines.writeBytes(("-" + id + "\n").getBytes(ISO_8859_1));
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  /** Returns the offset of the next record. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  int getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns false if the journal has no space for {@code line}. */
+  boolean tryAppend(ByteBuf line) {
+    int length = line.writerIndex();
+    long nextOffset = endOffset + HEADER_BYTES + alignLength(length);
+    if (nextOffset - startOffset > capacityBytes) {
+      return false;
+    }
+    int index = getIndex(endOffset);
+    int lineIndex = getIndex(endOffset + HEADER_BYTES);
+    int firstLength = Math.min(length, file.capacity() - lineIndex);
+    file.put(lineIndex, line.array(), 0, firstLength);
+    if (firstLength < length) {
+      file.put(HEADER_BYTES, line.array(), firstLength, length - firstLength);
+    }
+    file.putInt(
+        index + Integer.BYTES, computeChecksum(appendChecksum, endOffset, line.array(), 0, length));
+    file.putInt(index, length);
+    endOffset = nextOffset;
+    return true;
+  }
+
+  /** Omits the record at {@code offset}, which was not handed over or canceled, from the log. */
+  void cancelRecord(long offset) {
+    // The record that replaces this one must reach the file first.
+    VarHandle.storeStoreFence();
+    int index = getIndex(offset);
+    file.putInt(index, -file.getInt(index));
   }
 
   /**
-   * Writes {@code eventLines}, and then the starts and ends that were added. Needs a {@link
-   * #compact} before its first call, and after a failure.
+   * Adds the oldest lines before {@code maxOffset} until {@code lines} has {@code targetBytes}, and
+   * returns the offset after them.
    */
-  void appendLines(byte[] eventLines) throws IOException {
-    isCompact = false;
-    byte[] lines = Bytes.concat(eventLines, bufferedLines.toByteArray());
-    bufferedLines.reset();
-    writeFully(files.get(currentIndex), lines);
+  long readLines(long maxOffset, long targetBytes, ByteBuf lines) {
+    long offset = startOffset;
+    do {
+      int length = file.getInt(getIndex(offset));
+      if (length > 0) {
+        copyLine(offset, length, lines);
+      }
+      offset += HEADER_BYTES + alignLength(Math.abs(length));
+    } while (offset < maxOffset && lines.writerIndex() < targetBytes);
+    return offset;
   }
 
-  boolean isCompact() {
-    return isCompact;
+  /** Frees the records before {@code offset}, which the log's files now have. */
+  void releaseRecords(long offset) {
+    file.putLong(0, offset);
+    startOffset = offset;
   }
 
-  /** Keeps only the starts of running writes, which one of the files has at all times. */
-  void compact() throws IOException {
-    bufferedLines.reset();
-    while (files.size() < paths.size()) {
-      files.add(FileChannel.open(paths.get(files.size()), CREATE, WRITE));
-    }
-    FileChannel next = files.get(1 - currentIndex).truncate(0);
-    writeFully(next, Bytes.concat(startLinesById.values().toArray(byte[][]::new)));
-    files.get(currentIndex).truncate(0);
-    currentIndex = 1 - currentIndex;
-    isCompact = true;
-  }
-
-  private static void writeFully(FileChannel file, byte[] bytes) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    while (buffer.hasRemaining()) {
-      file.write(buffer);
+  private void copyLine(long recordOffset, int length, ByteBuf lines) {
+    int lineIndex = getIndex(recordOffset + HEADER_BYTES);
+    int firstLength = Math.min(length, file.capacity() - lineIndex);
+    lines.writeBytes(file.slice(lineIndex, firstLength));
+    if (firstLength < length) {
+      lines.writeBytes(file.slice(HEADER_BYTES, length - firstLength));
     }
   }
 
-  void closeFiles() throws IOException {
-    for (FileChannel file : files) {
-      file.close();
-    }
+  private int getIndex(long offset) {
+    return HEADER_BYTES + (int) (offset % capacityBytes);
+  }
+
+  private static int alignLength(int length) {
+    return (length + HEADER_BYTES - 1) & -HEADER_BYTES;
+  }
+
+  private static int computeChecksum(
+      CRC32C checksum, long recordOffset, byte[] bytes, int offset, int length) {
+    checksum.reset();
+    checksum.update(bytes, offset, length);
+    return (int) (checksum.getValue() + recordOffset / HEADER_BYTES);
   }
 }

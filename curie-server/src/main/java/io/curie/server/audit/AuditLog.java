@@ -2,37 +2,39 @@ package io.curie.server.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
-import io.curie.server.json.JsonValues;
+import io.curie.server.migration.TextAuditJournal;
 import io.curie.server.net.ShardLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes events as JSON Lines on its own thread: at once to the {@link AuditJournal}, and from
- * there to the files in complete zstd frames, so {@code zstdcat} reads a file that is still open.
- * Events that it cannot write stay in memory for the next attempt. Thread-safe.
+ * Moves events from the shards' {@link AuditJournal}s to the files, on its own thread. It writes
+ * JSON Lines in complete zstd frames, so {@code zstdcat} reads a file that is still open. Batches
+ * that it cannot write wait for the next attempt. Thread-safe.
  */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
@@ -51,12 +53,21 @@ public final class AuditLog implements AutoCloseable {
   /** The archive merges the files below one of this many parts of the budget. */
   private static final int ARCHIVE_FILE_DIVISOR = 16_384;
 
-  private static final int MAX_JOURNAL_BYTES = 1 << 20;
+  private static final int MAX_FRAME_BYTES = 256 << 10;
+
+  /** Holds the events of two periods at 50,000 requests a second. */
+  private static final int MAX_JOURNAL_BYTES = 4 << 20;
+
+  private static final String JOURNAL_INFIX = "-shard";
   private static final int MIN_FRAMES_PER_FILE = 64;
   private static final long MAX_QUEUED_ITEM_COUNT = 500_000;
 
-  /** The start of a write, or its end if {@code event} is null. */
-  record WriteMark(long id, @Nullable AuditEvent event) {}
+  /**
+   * The records of {@code journal} before {@code endOffset}, and then {@code events}, which hold
+   * {@code itemCount} events and keys in total.
+   */
+  record Batch(
+      @Nullable AuditJournal journal, long endOffset, List<AuditEvent> events, int itemCount) {}
 
   private final Path directory;
   private final AuditFiles eventFiles;
@@ -64,10 +75,11 @@ public final class AuditLog implements AutoCloseable {
   private final long retainedBytes;
   private final long maxCleanupLagBytes;
   private final Counter lostEvents;
-  private final AuditJournal journal;
-  private final long maxJournalBytes;
+  private final Path journalPrefix;
+  private final int journalBytes;
+  private final long targetFrameBytes;
 
-  /** Requests wait for this thread, so its name must not mark it as a background thread. */
+  /** Requests can wait for this thread, so its name must not mark it as a background thread. */
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("log-audit").daemon().factory());
@@ -76,7 +88,6 @@ public final class AuditLog implements AutoCloseable {
   private final ExecutorService maintainer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-archive").daemon().factory());
 
-  private final AtomicLong lastWriteId = new AtomicLong();
   private final AtomicLong queuedItemCount = new AtomicLong();
   private final List<AuditBuffer> buffers = new CopyOnWriteArrayList<>();
   private final AtomicLong writtenBytes = new AtomicLong();
@@ -87,14 +98,13 @@ public final class AuditLog implements AutoCloseable {
   private volatile boolean isFailing;
 
   // The log's thread owns the remaining fields.
-  private final List<AuditEvent> pendingTransfers = new ArrayList<>();
+  private final Queue<Batch> unwrittenBatches = new ArrayDeque<>();
+  private final EventEncoder encoder = new EventEncoder();
+  private final ByteBuf journalLines = Unpooled.buffer();
+  private boolean isRecovered;
 
-  /** The lines that no frame has yet. The journal has them too, unless the log is failing. */
-  private ByteArrayOutputStream pendingLines = new ByteArrayOutputStream();
-
-  private boolean isJournalRead;
-  private long unwrittenEventCount;
-  private long unwrittenItemCount;
+  /** Whether an earlier attempt has written the transfers of the oldest unwritten batch. */
+  private boolean areTransfersWritten;
 
   /**
    * Uses the existing {@code directory}, and deletes old events above {@code retainedBytes}. It
@@ -105,8 +115,9 @@ public final class AuditLog implements AutoCloseable {
     long maxFileBytes = retainedBytes / FILES_PER_BUDGET;
     eventFiles = new AuditFiles(directory, "audit", maxFileBytes, maintainer);
     transferFiles = new AuditFiles(directory, "admin-keys", maxFileBytes, maintainer);
-    journal = new AuditJournal(journalPrefix);
-    maxJournalBytes = Math.min(MAX_JOURNAL_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
+    this.journalPrefix = journalPrefix;
+    journalBytes = Math.clamp(maxFileBytes, 1, MAX_JOURNAL_BYTES);
+    targetFrameBytes = Math.min(MAX_FRAME_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
     this.directory = directory;
     maxCleanupLagBytes = maxFileBytes / 2;
     this.retainedBytes = retainedBytes;
@@ -124,10 +135,8 @@ public final class AuditLog implements AutoCloseable {
                 gauge.call(
                     isFailing || buffers.stream().anyMatch(AuditBuffer::isUnwritable) ? 1 : 0))
         .register(registry);
-    writer.execute(this::flushJournal);
-    long periodMillis = FLUSH_PERIOD.toMillis();
     var _ =
-        writer.scheduleWithFixedDelay(this::flushJournal, periodMillis, periodMillis, MILLISECONDS);
+        writer.scheduleWithFixedDelay(this::retryWrites, 0, FLUSH_PERIOD.toMillis(), MILLISECONDS);
   }
 
   /** Leaves space for the growth during a cleanup, and for the file that it copies. */
@@ -137,9 +146,15 @@ public final class AuditLog implements AutoCloseable {
 
   /** Returns a buffer for {@code loop}, on whose thread this must run. */
   public AuditBuffer createBuffer(ShardLoop loop) {
-    var buffer = new AuditBuffer(this, loop::createFlushTrigger, loop.getGuardedExecutor());
-    buffers.add(buffer);
+    AuditBuffer buffer = createBuffer(loop::createFlushTrigger, loop.getGuardedExecutor());
     loop.getScheduler().repeat(FLUSH_PERIOD, buffer::flush);
+    return buffer;
+  }
+
+  AuditBuffer createBuffer(UnaryOperator<Runnable> triggerFactory, Executor executor) {
+    var buffer = new AuditBuffer(this, triggerFactory, executor);
+    buffers.add(buffer);
+    writer.execute(this::retryWrites);
     return buffer;
   }
 
@@ -161,78 +176,42 @@ public final class AuditLog implements AutoCloseable {
     return isFailing;
   }
 
-  long createWriteId() {
-    return lastWriteId.incrementAndGet();
-  }
-
   void countLostEvent() {
     lostEvents.inc();
   }
 
   /**
-   * Queues {@code events}, which hold {@code itemCount} events and keys in total. {@code callback}
-   * runs on the log's thread, and learns whether they would now survive a crash of the process.
+   * {@code callback} runs on the log's thread, and learns whether the events of {@code batch} would
+   * now survive a crash of the process.
    */
-  void append(
-      List<AuditEvent> events, List<WriteMark> marks, int itemCount, Consumer<Boolean> callback) {
-    queuedItemCount.addAndGet(itemCount);
+  void append(Batch batch, Consumer<Boolean> callback) {
+    queuedItemCount.addAndGet(batch.itemCount());
     writer.execute(
         () -> {
-          unwrittenEventCount += events.size();
-          unwrittenItemCount += itemCount;
-          writeBatch(events, marks);
-          callback.accept(!isFailing);
-          if (!isFailing && pendingLines.size() >= maxJournalBytes) {
-            flushJournal();
+          unwrittenBatches.add(batch);
+          if (!isFailing) {
+            retryWrites();
           }
+          callback.accept(!isFailing);
         });
   }
 
-  private void writeBatch(List<AuditEvent> events, List<WriteMark> marks) {
+  /** Does whatever is unfinished, which also ends a failure. */
+  private void retryWrites() {
     try {
-      byte[] lines =
-          encodeLines(
-              Lists.transform(
-                  events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event));
-      pendingLines.writeBytes(lines);
-      events.stream().filter(AuditEvent::isTransfer).forEach(pendingTransfers::add);
-      for (WriteMark mark : marks) {
-        if (mark.event() == null) {
-          journal.addEnd(mark.id());
-        } else {
-          journal.addStart(mark.id(), encodeLines(List.of(mark.event())));
+      if (!isRecovered) {
+        recoverJournals();
+        isRecovered = true;
+      }
+      for (int index = 0; index < buffers.size(); index++) {
+        if (!buffers.get(index).hasJournal()) {
+          Path path = Path.of(journalPrefix + JOURNAL_INFIX + index);
+          buffers.get(index).setJournal(AuditJournal.create(path, journalBytes));
         }
       }
-      if (!isFailing) {
-        writeTransfers();
-        journal.appendLines(lines);
-        markWritten();
+      for (; !unwrittenBatches.isEmpty(); unwrittenBatches.remove()) {
+        writeBatch(unwrittenBatches.element());
       }
-    } catch (IOException | RuntimeException e) {
-      markFailing(e);
-    }
-  }
-
-  /** Moves the journal's lines into a frame, which also ends a failure. */
-  private void flushJournal() {
-    if (!isFailing && journal.isCompact()) {
-      return;
-    }
-    try {
-      if (!isJournalRead) {
-        var lines = new ByteArrayOutputStream();
-        lines.writeBytes(journal.readEvents());
-        pendingLines.writeTo(lines);
-        pendingLines = lines;
-        isJournalRead = true;
-      }
-      writeTransfers();
-      if (pendingLines.size() > 0) {
-        writeFrame(eventFiles, pendingLines.toByteArray());
-        pendingLines = new ByteArrayOutputStream();
-      }
-      markWritten();
-      journal.compact();
       if (isFailing) {
         LOG.info("the audit log can be written again");
         isFailing = false;
@@ -242,17 +221,48 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
-  private void writeTransfers() throws IOException {
-    if (!pendingTransfers.isEmpty()) {
-      writeFrame(transferFiles, encodeLines(pendingTransfers));
-      pendingTransfers.clear();
+  /** Moves the events that an earlier process has left to the files. */
+  private void recoverJournals() throws IOException {
+    var textJournal = new TextAuditJournal(journalPrefix);
+    writeFrame(eventFiles, Unpooled.wrappedBuffer(textJournal.readEvents()));
+    textJournal.deleteFiles();
+    String namePrefix = journalPrefix.getFileName() + JOURNAL_INFIX;
+    try (var paths =
+        Files.newDirectoryStream(
+            Objects.requireNonNull(journalPrefix.toAbsolutePath().getParent()),
+            path -> path.getFileName().toString().startsWith(namePrefix))) {
+      for (Path path : paths) {
+        ByteBuf lines = Unpooled.buffer();
+        AuditJournal.recoverLines(path, lines);
+        writeFrame(eventFiles, lines);
+        Files.delete(path);
+      }
     }
   }
 
-  private void markWritten() {
-    queuedItemCount.addAndGet(-unwrittenItemCount);
-    unwrittenItemCount = 0;
-    unwrittenEventCount = 0;
+  private void writeBatch(Batch batch) throws IOException {
+    AuditJournal journal = batch.journal();
+    while (journal != null && journal.getStartOffset() < batch.endOffset()) {
+      long offset = journal.readLines(batch.endOffset(), targetFrameBytes, journalLines.clear());
+      writeFrame(eventFiles, journalLines);
+      journal.releaseRecords(offset);
+    }
+    List<AuditEvent> events = batch.events();
+    if (!events.isEmpty()) {
+      if (!areTransfersWritten) {
+        writeFrame(
+            transferFiles,
+            encoder.encodeLines(events.stream().filter(AuditEvent::isTransfer).toList()));
+        areTransfersWritten = true;
+      }
+      writeFrame(
+          eventFiles,
+          encoder.encodeLines(
+              Lists.transform(
+                  events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event)));
+    }
+    areTransfersWritten = false;
+    queuedItemCount.addAndGet(-batch.itemCount());
   }
 
   private void markFailing(Exception cause) {
@@ -262,7 +272,10 @@ public final class AuditLog implements AutoCloseable {
     isFailing = true;
   }
 
-  private void writeFrame(AuditFiles files, byte[] lines) throws IOException {
+  private void writeFrame(AuditFiles files, ByteBuf lines) throws IOException {
+    if (!lines.isReadable()) {
+      return;
+    }
     if (files.needsNewFile()) {
       files.startNextFile();
       long maxBytes =
@@ -273,23 +286,6 @@ public final class AuditLog implements AutoCloseable {
       maintainer.execute(() -> freeSpace(maxBytes));
     }
     writtenBytes.addAndGet(files.writeFrame(lines));
-  }
-
-  private static byte[] encodeLines(List<AuditEvent> events) throws IOException {
-    var lines = new ByteArrayOutputStream();
-    try (JsonGenerator json = JsonValues.createGenerator(lines)) {
-      json.setRootValueSeparator(null);
-      long timeMillis = Long.MIN_VALUE;
-      String time = "";
-      for (AuditEvent event : events) {
-        if (event.timeMillis() != timeMillis) {
-          timeMillis = event.timeMillis();
-          time = JsonValues.formatTime(timeMillis);
-        }
-        event.writeTo(json, time);
-      }
-    }
-    return lines.toByteArray();
   }
 
   private void freeSpace(long maxBytes) {
@@ -345,15 +341,12 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void closeFiles() {
-    flushJournal();
+    retryWrites();
+    long unwrittenEventCount =
+        unwrittenBatches.stream().mapToLong(batch -> batch.events().size()).sum();
     if (unwrittenEventCount > 0) {
       lostEvents.inc(unwrittenEventCount);
       LOG.error("{} audit events are lost, because the log cannot be written", unwrittenEventCount);
-    }
-    try {
-      journal.closeFiles();
-    } catch (IOException e) {
-      LOG.error("closing the audit journal failed: {}", e.toString());
     }
     eventFiles.closeFile();
     transferFiles.closeFile();

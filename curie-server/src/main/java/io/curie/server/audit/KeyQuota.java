@@ -25,13 +25,14 @@ final class KeyQuota {
   AuditEvent limitKeys(AuditEvent event, IntPredicate isUnreadIndex) {
     List<String> keys = event.keys();
     boolean isForbidden = event.isForbidden();
-    IntPredicate isCharged =
-        index ->
-            isForbidden
-                || (keys.get(index).length() > FREE_CHAR_COUNT && isUnreadIndex.test(index));
     for (int index = 0; index < keys.size(); index++) {
-      if (isCharged.test(index)) {
-        return chargeKeys(event, isCharged);
+      if (isForbidden || keys.get(index).length() > FREE_CHAR_COUNT) {
+        return chargeKeys(
+            event,
+            keyIndex ->
+                isForbidden
+                    || (keys.get(keyIndex).length() > FREE_CHAR_COUNT
+                        && isUnreadIndex.test(keyIndex)));
       }
     }
     return event;

@@ -1,5 +1,6 @@
 package io.curie.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -301,9 +302,7 @@ final class GatewayTest implements Backend {
     var text = new StringBuilder();
     try {
       // The log moves events in the order of these reads.
-      for (String name : List.of("journal-0", "journal-1", "journal-0")) {
-        text.append(Files.readString(journalDirectory.resolve(name)));
-      }
+      text.append(Files.readString(journalDirectory.resolve("journal-shard0"), ISO_8859_1));
       return text + AuditLogTest.readLines(directory).toString();
     } catch (IOException e) {
       // A frame is being written, so the journal has its events.

@@ -1,5 +1,6 @@
 package io.curie.server.audit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -10,11 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.support.Polling;
+import io.netty.buffer.Unpooled;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -76,13 +79,17 @@ public final class AuditLogTest {
             isTransfer));
   }
 
+  private static void append(AuditLog log, List<AuditEvent> events) {
+    log.append(new AuditLog.Batch(null, 0, events, 2), _ -> {});
+  }
+
   @Test
   void writesOneLinePerEventAcrossRestarts() throws IOException {
     for (String key : List.of("a", "b\n")) {
       try (var log =
           new AuditLog(
               directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
-        log.append(createBatch(key), List.of(), 2, _ -> {});
+        append(log, createBatch(key));
       }
     }
 
@@ -102,7 +109,7 @@ public final class AuditLogTest {
     try (var log =
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
-      log.append(List.of(first, second, first), List.of(), 5, _ -> {});
+      append(log, List.of(first, second, first));
     }
 
     String format =
@@ -120,7 +127,7 @@ public final class AuditLogTest {
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 16_000, new PrometheusRegistry())) {
       for (int i = 0; i < 500; i++) {
-        log.append(createBatch("key-" + i), List.of(), 2, _ -> {});
+        append(log, createBatch("key-" + i));
       }
     }
 
@@ -139,11 +146,7 @@ public final class AuditLogTest {
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 160_000, new PrometheusRegistry())) {
       for (int index = 0; index < eventCount + 150; index++) {
-        log.append(
-            createBatch(new BigInteger(8_000, random).toString(36), index >= eventCount),
-            List.of(),
-            2,
-            _ -> {});
+        append(log, createBatch(new BigInteger(8_000, random).toString(36), index >= eventCount));
       }
     }
 
@@ -165,19 +168,26 @@ public final class AuditLogTest {
         .count();
   }
 
+  private static AuditBuffer createBuffer(AuditLog log, Executor executor) throws IOException {
+    AuditBuffer buffer = log.createBuffer(_ -> () -> {}, executor);
+    Polling.waitUntil("the journal exists", Duration.ofSeconds(30), buffer::hasJournal);
+    return buffer;
+  }
+
+  private static AuditEvent createEvent(String key) {
+    return createBatch(key).getFirst();
+  }
+
   @Test
   void recordsOnlyTheRunningWritesThatSpanAWholePeriod() throws Exception {
-    var completions = new LinkedBlockingQueue<Runnable>();
-    try (var log =
-        new AuditLog(
-            directory, journalDirectory.resolve("journal"), 1 << 20, new PrometheusRegistry())) {
-      var buffer = new AuditBuffer(log, _ -> () -> {}, completions::add);
-      AuditBuffer.RunningWrite fastWrite = buffer.startWrite(() -> createBatch("fast"));
-      buffer.startWrite(() -> createBatch("slow"));
+    try (var log = openLog(directory)) {
+      AuditBuffer buffer = createBuffer(log, _ -> {});
+      AuditBuffer.RunningWrite fastWrite = buffer.startWrite(createEvent("fast"));
+      AuditBuffer.RunningWrite slowWrite = buffer.startWrite(createEvent("slow"));
       buffer.flush();
-      completions.take().run();
       buffer.endWrite(fastWrite);
       buffer.flush();
+      buffer.endWrite(slowWrite);
     }
 
     assertThat(readLines(directory)).singleElement().asString().contains("slow");
@@ -194,36 +204,19 @@ public final class AuditLogTest {
   /** Returns whether the log has written the event. */
   private static boolean appendAndWait(AuditLog log, String key) {
     var isWritten = new CompletableFuture<Boolean>();
-    log.append(createBatch(key), List.of(), 2, isWritten::complete);
+    log.append(new AuditLog.Batch(null, 0, createBatch(key), 2), isWritten::complete);
     return isWritten.join();
   }
 
-  /** Copies the files as a crash would leave them, and appends {@code tornTail} to the journal. */
-  private void copyFiles(Path target, String tornTail) {
+  /** Returns the events after a crash now, and two restarts. The log's thread must be idle. */
+  private List<String> readLinesAfterCrash() throws IOException {
+    Path target = Files.createTempDirectory(journalDirectory, "audit");
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(file.getFileName()));
       }
-      for (String suffix : List.of("-0", "-1")) {
-        Files.writeString(
-            journalDirectory.resolve("copy" + suffix),
-            Files.readString(journalDirectory.resolve("journal" + suffix)) + tornTail);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-  }
-
-  /** Returns the events after a crash at the answer to the batch, and two restarts. */
-  private List<String> crashAfterBatch(
-      AuditLog log, List<AuditEvent> events, List<AuditLog.WriteMark> marks, String tornTail)
-      throws IOException {
-    Path target = Files.createDirectory(journalDirectory.resolve("audit"));
-    var answer = new CompletableFuture<Boolean>();
-    // The copy runs on the log's thread, during the callback.
-    CompletableFuture<Void> copy = answer.thenRun(() -> copyFiles(target, tornTail));
-    log.append(events, marks, 2, answer::complete);
-    copy.join();
+    Files.copy(journalDirectory.resolve("journal-shard0"), journalDirectory.resolve("copy-shard7"));
     for (int run = 0; run < 2; run++) {
       new AuditLog(target, journalDirectory.resolve("copy"), 1 << 20, new PrometheusRegistry())
           .close();
@@ -231,33 +224,93 @@ public final class AuditLogTest {
     return readLines(target);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "{\"time\":", "{\"time\":\0\0}\n"})
-  void eventOfAnAnsweredRequestSurvivesACrash(String tornTail) throws IOException {
+  private static String getKey(String line) {
+    return line.substring(line.indexOf('[') + 2, line.length() - 3);
+  }
+
+  @Test
+  void eventOfAnAnsweredRequestSurvivesACrash() throws Exception {
+    var completions = new LinkedBlockingQueue<Runnable>();
+    var random = new Random(1);
+    List<String> answeredKeys = new ArrayList<>();
     try (var log = openLog(directory)) {
-      assertThat(crashAfterBatch(log, createBatch("a"), List.of(), tornTail))
-          .singleElement()
-          .asString()
-          .endsWith("[\"a\"]}");
+      AuditBuffer buffer = createBuffer(log, completions::add);
+      // The journal has 58 KiB, so it wraps, and some events do not fit.
+      for (int round = 0; round < 12; round++) {
+        buffer.flush();
+        if (buffer.hasWaitingCallbacks()) {
+          completions.take().run();
+        }
+        for (int index = 0; index < 5; index++) {
+          String key = round + "-" + index + "k".repeat(random.nextInt(20_000));
+          buffer.add(createEvent(key));
+          buffer.awaitWrite(_ -> answeredKeys.add(key));
+        }
+
+        assertThat(readLinesAfterCrash())
+            .map(AuditLogTest::getKey)
+            .containsExactlyInAnyOrderElementsOf(answeredKeys);
+      }
+    }
+    assertThat(readLines(directory)).hasSize(60);
+  }
+
+  @Test
+  void startOfAWriteSurvivesACrashUntilItsResultDoes() throws Exception {
+    try (var log = openLog(directory)) {
+      AuditBuffer buffer = createBuffer(log, _ -> {});
+      buffer.startWrite(createEvent("running"));
+      AuditBuffer.RunningWrite ended = buffer.startWrite(createEvent("ended"));
+      AuditBuffer.RunningWrite large = buffer.startWrite(createEvent("large"));
+      buffer.add(createEvent("result"));
+      buffer.endWrite(ended);
+      buffer.add(createEvent("k".repeat(100_000)));
+      buffer.endWrite(large);
+
+      assertThat(buffer.isWritten()).isFalse();
+      assertThat(readLinesAfterCrash())
+          .map(AuditLogTest::getKey)
+          .containsExactly("running", "large", "result");
     }
   }
 
   @Test
-  void startOfARunningWriteSurvivesCompactionsAndACrash() throws IOException {
+  void recoveryStopsAtATornRecord() throws Exception {
     try (var log = openLog(directory)) {
-      var running = new AuditLog.WriteMark(1, createBatch("running").getFirst());
-      var ending = new AuditLog.WriteMark(2, createBatch("ending").getFirst());
-      log.append(List.of(), List.of(running, ending), 2, _ -> {});
-      for (int index = 0; index < 3; index++) {
-        assertThat(appendAndWait(log, "k".repeat(2000))).isTrue();
+      AuditBuffer buffer = createBuffer(log, _ -> {});
+      buffer.add(createEvent("whole"));
+      buffer.add(createEvent("torn"));
+      Path path = journalDirectory.resolve("journal-shard0");
+      try (var file = FileChannel.open(path, WRITE)) {
+        file.write(ByteBuffer.allocate(1), Files.readString(path, ISO_8859_1).indexOf("torn"));
       }
 
-      assertThat(crashAfterBatch(log, List.of(), List.of(new AuditLog.WriteMark(2, null)), ""))
-          .hasSize(4)
-          .last()
-          .asString()
-          .contains("running");
+      assertThat(readLinesAfterCrash()).map(AuditLogTest::getKey).containsExactly("whole");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"time\":", "{\"time\":\0\0}\n"})
+  void recoversTheJournalOfFormatVersion5(String tornTail) throws IOException {
+    Files.writeString(journalDirectory.resolve("journal-0"), "+1 {1}\n+2 {2}\n" + tornTail);
+    Files.writeString(journalDirectory.resolve("journal-1"), "+1 {1}\n{3}\n-2\n" + tornTail);
+    openLog(directory).close();
+    openLog(directory).close();
+
+    assertThat(readLines(directory)).containsExactly("{1}", "{3}");
+  }
+
+  @Test
+  void journaledEventSurvivesAStopWhileTheLogIsUnwritable() throws Exception {
+    Path missingDirectory = directory.resolve("missing");
+    try (var log = openLog(missingDirectory)) {
+      AuditBuffer buffer = createBuffer(log, _ -> {});
+      assertThat(appendAndWait(log, "a")).isFalse();
+      buffer.add(createEvent("repair"));
+    }
+    openLog(Files.createDirectory(missingDirectory)).close();
+
+    assertThat(readLines(missingDirectory)).map(AuditLogTest::getKey).containsExactly("repair");
   }
 
   @Test
@@ -265,8 +318,8 @@ public final class AuditLogTest {
     Path missingDirectory = directory.resolve("missing");
     try (var log = openLog(missingDirectory)) {
       var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
-      assertThat(appendAndWait(log, "a")).isTrue();
-      Polling.waitUntil("the log fails", Duration.ofSeconds(30), buffer::isUnwritable);
+      assertThat(appendAndWait(log, "a")).isFalse();
+      assertThat(buffer.isUnwritable()).isTrue();
       assertThat(appendAndWait(log, "b")).isFalse();
 
       Files.createDirectory(missingDirectory);
@@ -285,7 +338,8 @@ public final class AuditLogTest {
     List<Boolean> results = new ArrayList<>();
     try (var log = openLog(directory)) {
       log.append(
-          createBatch("a"), List.of(), 2, _ -> Uninterruptibles.awaitUninterruptibly(resumption));
+          new AuditLog.Batch(null, 0, createBatch("a"), 2),
+          _ -> Uninterruptibles.awaitUninterruptibly(resumption));
       var buffer = new AuditBuffer(log, _ -> () -> {}, _ -> {});
       buffer.add(createBatch("b").getFirst());
       buffer.awaitWrite(results::add);
@@ -379,7 +433,7 @@ public final class AuditLogTest {
         lines.append(createRandomKey(random)).append("\"]}\n");
       }
       Path path = directory.resolve("audit-" + (1_000_000_000 + index) + ".jsonl.zst");
-      paths.add(Files.write(path, AuditFiles.compressFrame(lines.toString().getBytes(UTF_8))));
+      paths.add(Files.write(path, AuditFiles.compressFrame(Unpooled.copiedBuffer(lines, UTF_8))));
       // The first event starts a file, and close() waits for that file's cleanup.
       try (var log = openLog(directory)) {
         appendAndWait(log, "a");
@@ -417,7 +471,7 @@ public final class AuditLogTest {
         List<String> keys = List.of(createRandomKey(random));
         var event =
             new AuditEvent(0, credential, null, "::1", "get", "t", null, "ok", keys, 0, false);
-        log.append(List.of(event), List.of(), 2, _ -> {});
+        append(log, List.of(event));
       }
     }
 
@@ -426,7 +480,8 @@ public final class AuditLogTest {
   }
 
   @Test
-  @ExpectedToFail("the events of an unwritable log are only in memory")
+  @ExpectedToFail(
+      "the events that a journal cannot take are only in memory while the log is unwritable")
   void eventOfARepairSurvivesAStopWhileTheLogIsUnwritable() throws Exception {
     Path missingDirectory = directory.resolve("missing");
     try (var log = openLog(missingDirectory)) {
@@ -445,9 +500,10 @@ public final class AuditLogTest {
     Path recordingFile = recordingDirectory.resolve("syncs.jfr");
     try (var log = openLog(directory);
         var recording = new Recording()) {
+      AuditBuffer buffer = createBuffer(log, _ -> {});
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      appendAndWait(log, "a");
+      buffer.add(createEvent("a"));
       recording.stop();
       recording.dump(recordingFile);
     }
@@ -495,9 +551,9 @@ public final class AuditLogTest {
     try (var log =
         new AuditLog(
             directory, journalDirectory.resolve("journal"), 16_000, new PrometheusRegistry())) {
-      log.append(List.of(event), List.of(), 2, _ -> {});
+      append(log, List.of(event));
       for (int index = 0; index < 500; index++) {
-        log.append(createBatch("key-" + index), List.of(), 2, _ -> {});
+        append(log, createBatch("key-" + index));
       }
     }
 
@@ -519,13 +575,13 @@ public final class AuditLogTest {
         for (int index = 0; index < 300; index++) {
           var key = new byte[16 << 10];
           random.nextBytes(key);
-          log.append(createBatch(HexFormat.of().formatHex(key)), List.of(), 2, _ -> {});
+          append(log, createBatch(HexFormat.of().formatHex(key)));
           expectedKeys.add("é" + expectedKeys.size());
           List<String> keys = List.of(expectedKeys.getLast());
           String credential = "other" + index % 7;
           var event =
               new AuditEvent(0, credential, null, "::1", "get", "t", null, "ok", keys, 0, false);
-          log.append(List.of(event), List.of(), 2, _ -> {});
+          append(log, List.of(event));
         }
       }
       // A crash has torn the last frame.
@@ -539,7 +595,7 @@ public final class AuditLogTest {
 
     assertThat(readLines(directory))
         .filteredOn(line -> line.contains("other"))
-        .map(line -> line.substring(line.indexOf('[') + 2, line.length() - 3))
+        .map(AuditLogTest::getKey)
         .containsExactlyInAnyOrderElementsOf(expectedKeys);
     try (Stream<Path> files = Files.list(directory)) {
       assertThat(files.mapToLong(file -> file.toFile().length()).sum())
@@ -553,7 +609,7 @@ public final class AuditLogTest {
     Path missingDirectory = directory.resolve("missing");
     try (var log =
         new AuditLog(missingDirectory, missingDirectory.resolve("journal"), 1 << 20, registry)) {
-      log.append(createBatch("a"), List.of(), 2, _ -> {});
+      append(log, createBatch("a"));
     }
 
     assertThat(((CounterSnapshot) registry.scrape().get(0)).getDataPoints().getFirst().getValue())
