@@ -31,3 +31,14 @@ or unpack one from https://adoptium.net/temurin/releases/?version=$required_java
 MESSAGE
   return 1
 }
+
+# Prints how the paths of the AOT caches start, for the JARs in directory $1 and the JDK in
+# JAVA_HOME. It identifies both, because JDK 25 does not always notice that a JAR has changed.
+get_aot_cache_prefix() {
+  local checksum
+  read -r checksum _ < <({
+    cat "$JAVA_HOME/release"
+    find "$1/" -name '*.jar' -printf '%f %s %Ts\n' 2>/dev/null | LC_ALL=C sort
+  } | cksum)
+  echo "$1/$checksum"
+}

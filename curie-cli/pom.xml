@@ -44,11 +44,13 @@
   <build>
     <finalName>curie-cli</finalName>
     <plugins>
+      <!-- An AOT cache needs a class path in a fixed order, which the manifest gives. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <archive>
             <manifest>
+              <addClasspath>true</addClasspath>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
           </archive>

@@ -40,7 +40,7 @@ final class ArgumentEncodingTest {
                 .splitToStream(System.getProperty("java.class.path"))
                 .map(entry -> Path.of(entry).toUri().toString())
                 .collect(Collectors.joining(" ")));
-    Path jar = Files.createDirectory(directory.resolve("lib")).resolve("all.jar");
+    Path jar = Files.createDirectory(directory.resolve("lib")).resolve("curie-cli.jar");
     new JarOutputStream(Files.newOutputStream(jar), manifest).close();
     var builder =
         new ProcessBuilder("bash", "-c", "LC_ALL=xx_XX.UTF-8 bash bin/curie $'M\\xc3\\xbcller'")

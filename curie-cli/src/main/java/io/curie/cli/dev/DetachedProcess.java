@@ -55,10 +55,6 @@ record DetachedProcess(Path directory) {
     command.addAll(commandPrefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarker());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("-XX:+ExitOnOutOfMemoryError");
-    command.add("-XX:+PerfDisableSharedMem");
     command.addAll(jvmOptions);
     command.add(mainClass.getName());
     command.addAll(List.of(arguments));
