@@ -14,6 +14,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.RecordContent;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -214,6 +215,11 @@ public final class CrdtRecord {
   public ReadContext getContext(VersionVector sequences, @Nullable Projection fields) {
     boolean mayHaveTotals = fragmentList == null || fragmentList.summary().totalCount() > 0;
     List<Entry> counterEntries = mayHaveTotals ? openReader().listCounterEntries() : List.of();
+    List<Entry> observedTotals = List.of();
+    if (!counterEntries.isEmpty()) {
+      observedTotals = new ArrayList<>(removeOrphanFloors(counterEntries));
+      observedTotals.replaceAll(IncrementTimes::removeTimes);
+    }
     long stateDigest = getStateDigest();
     return new ReadContext(
         getFrontier(),
@@ -221,7 +227,7 @@ public final class CrdtRecord {
         getOldestSequences(),
         stateDigest,
         computeStateTag(stateDigest),
-        removeOrphanFloors(counterEntries).stream().map(IncrementTimes::removeTimes).toList(),
+        observedTotals,
         ObservedValues.ofRead(this, fields),
         ReadScope.ofRead(this, fields),
         ReadContext.NO_BRANCH_IDS);

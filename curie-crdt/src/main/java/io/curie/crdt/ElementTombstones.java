@@ -136,10 +136,10 @@ final class ElementTombstones {
   /** Returns the tombstones among a record's stored {@code entries} that must not be pruned. */
   static Set<Entry> selectRetained(List<Entry> entries) {
     Set<Entry> retained = new TreeSet<>();
-    if (entries.stream().allMatch(Entry::isFloor)) {
+    List<Entry> tombstones = Entries.filter(entries, ElementTombstones::isEffective);
+    if (tombstones.isEmpty() || entries.stream().allMatch(Entry::isFloor)) {
       return retained;
     }
-    List<Entry> tombstones = Entries.filter(entries, ElementTombstones::isEffective);
     tombstones.sort(Comparator.comparing(Entry::stamp).reversed());
     Set<JobRemoval> jobRemovals = new HashSet<>();
     for (int index = 0, count = 0;

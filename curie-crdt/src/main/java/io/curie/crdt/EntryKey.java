@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -99,9 +98,10 @@ final class EntryKey {
   }
 
   static byte[] appendName(byte[] path, String name) {
-    byte[] nameBytes = name.getBytes(UTF_8);
-    int length = path.length + 1 + ByteWriter.getVarLongLength(nameBytes.length) + nameBytes.length;
-    return new ByteWriter(length).writeRaw(path).writeByte(CHILD).writeBytes(nameBytes).array();
+    // The capacity is exact for a short ASCII name.
+    var writer = new ByteWriter(path.length + 2 + name.length());
+    writer.writeRaw(path).writeByte(CHILD).writeString(name);
+    return writer.size() == writer.array().length ? writer.array() : writer.toByteArray();
   }
 
   static byte[] appendKind(byte[] path, int kind) {

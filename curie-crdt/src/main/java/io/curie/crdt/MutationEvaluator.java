@@ -157,7 +157,7 @@ final class MutationEvaluator {
       delta.advanceTimestamp();
     }
 
-    if (mutation.edits().stream().anyMatch(FieldEdit.DisplayType.class::isInstance)) {
+    if (hasDisplayType(mutation.edits())) {
       if (protection != Protection.RESTORE) {
         throw CurieException.invalidRequest("only a restore may choose the displayed type");
       }
@@ -165,12 +165,14 @@ final class MutationEvaluator {
       delta.advancePastOtherTypes();
     } else if (!mutation.rules().isBeforeVersion5()
         && record.hasConflicts()
-        && mutation.edits().stream().anyMatch(this::editsLaterKind)) {
+        && editsLaterKind(mutation.edits())) {
       // The edit may replace the only entry that makes the field display its value.
       delta.orderTypesByTime();
     }
 
-    mutation.edits().forEach(this::addElementTombstone);
+    if (delta.isTimed()) {
+      mutation.edits().forEach(this::addElementTombstone);
+    }
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     UnreadRevert revert = UnreadRevert.find(record, context);
     for (FieldEdit edit : mutation.edits()) {
@@ -235,9 +237,7 @@ final class MutationEvaluator {
 
   /** A {@code remove} leaves its event time even if its element has not arrived yet. */
   private void addElementTombstone(FieldEdit edit) {
-    if (edit instanceof FieldEdit.EditElements elements
-        && delta.isTimed()
-        && (record.isPresent() || !followsRead)) {
+    if (edit instanceof FieldEdit.EditElements elements && (record.isPresent() || !followsRead)) {
       byte[] path = EntryKey.encodePath(edit.path());
       checkElements(path, elements);
       delta.addElementTombstone(path, delta.createElements(path, elements.removed()));
@@ -251,6 +251,24 @@ final class MutationEvaluator {
     if (value != null) {
       TypeOrder.displayValue(delta, value);
     }
+  }
+
+  private static boolean hasDisplayType(List<FieldEdit> edits) {
+    for (FieldEdit edit : edits) {
+      if (edit instanceof FieldEdit.DisplayType) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean editsLaterKind(List<FieldEdit> edits) {
+    for (FieldEdit edit : edits) {
+      if (!(edit instanceof FieldEdit.SetValue) && editsLaterKind(edit)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code edit} can leave a conflict of types that is displayed by time. */
@@ -290,6 +308,9 @@ final class MutationEvaluator {
    * @return false if {@code edit} is of another kind, and remains to be evaluated
    */
   private boolean tryReplaceBlank(ValueAssigner assigner, FieldEdit edit) {
+    if (edit instanceof FieldEdit.SetValue && edit.path().segments().size() == 1) {
+      return false; // The field has no ancestor.
+    }
     byte[] path = EntryKey.encodePath(edit.path());
     switch (edit) {
       case FieldEdit.SetValue set when tryRemoveBlank(path, /* includesField= */ false) ->

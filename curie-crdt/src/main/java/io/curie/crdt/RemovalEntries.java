@@ -2,9 +2,9 @@ package io.curie.crdt;
 
 import io.curie.crdt.RemovedEntries.EntryId;
 import io.curie.protocol.ByteWriter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The entries that writes leave if they only remove or discard values. Without them, such a write
@@ -26,10 +26,15 @@ final class RemovalEntries {
 
   /** Returns whether a write adds no value, and leaves one of the entries of {@code reader}. */
   static boolean isNeeded(EntryReader reader, List<Entry> added, List<Entry> removed) {
-    if (!added.stream().allMatch(entry -> entry.isFloor() || entry.isResolution())) {
-      return false;
+    for (Entry entry : added) {
+      if (!entry.isFloor() && !entry.isResolution()) {
+        return false;
+      }
     }
-    Set<EntryId> removedIds = removed.stream().map(EntryId::of).collect(Collectors.toSet());
+    Set<EntryId> removedIds = HashSet.newHashSet(removed.size());
+    for (Entry entry : removed) {
+      removedIds.add(EntryId.of(entry));
+    }
     return reader.scan(
             EntryKey.ROOT_PATH, entry -> entry.isFloor() || removedIds.contains(EntryId.of(entry)))
         != null;

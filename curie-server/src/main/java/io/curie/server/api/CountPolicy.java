@@ -10,7 +10,6 @@ import io.curie.protocol.Response.Failure;
 import io.curie.shard.catalog.Credential;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +76,17 @@ final class CountPolicy {
 
   /** Returns whether {@code credential} gets the whole response to {@code count}, however small. */
   static boolean isExact(Credential credential, Request.Count count) {
-    return Stream.concat(
-            count.where().conditions().keySet().stream(),
-            count.groupings().stream().map(Grouping::field))
-        .allMatch(credential::mayListValues);
+    for (FieldPath field : count.where().conditions().keySet()) {
+      if (!credential.mayListValues(field)) {
+        return false;
+      }
+    }
+    for (Grouping grouping : count.groupings()) {
+      if (!credential.mayListValues(grouping.field())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** An aggregate of few numbers shows them, however many records lack the field. */

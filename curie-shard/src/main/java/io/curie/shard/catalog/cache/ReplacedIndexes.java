@@ -71,6 +71,9 @@ public final class ReplacedIndexes {
 
   /** Returns the former definitions of {@code index} whose cursors still work. */
   public List<IndexDefinition> listPredecessors(IndexDefinition index) {
+    if (predecessorsBySuccessor.isEmpty() && retained.isEmpty() && undecided.isEmpty()) {
+      return List.of();
+    }
     return listPredecessors().stream().filter(former -> hasSameName(former, index)).toList();
   }
 
