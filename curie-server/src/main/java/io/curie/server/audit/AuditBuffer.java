@@ -75,7 +75,7 @@ public final class AuditBuffer {
     flushTrigger = triggerFactory.apply(this::appendBatchIfIdle);
   }
 
-  boolean hasJournal() {
+  public boolean hasJournal() {
     return journal != null;
   }
 

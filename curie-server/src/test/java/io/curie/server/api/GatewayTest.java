@@ -86,11 +86,12 @@ final class GatewayTest implements Backend {
   private Consumer<Boolean> refreshCallback;
 
   @BeforeEach
-  void createGateway() {
+  void createGateway() throws IOException {
     new StallDetector(List.of(), Duration.ofHours(1), () -> 0).trackChannel(channel);
     var registry = new PrometheusRegistry();
     auditLog = new AuditLog(directory, journalDirectory.resolve("journal"), 1 << 30, registry);
     auditBuffer = loop.submit(() -> auditLog.createBuffer(loop)).syncUninterruptibly().getNow();
+    Polling.waitUntil("the journal exists", Duration.ofSeconds(30), auditBuffer::hasJournal);
     replaceGateway(Duration.ofHours(1));
   }
 
