@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;

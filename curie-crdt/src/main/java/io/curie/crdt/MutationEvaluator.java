@@ -170,9 +170,7 @@ final class MutationEvaluator {
       delta.orderTypesByTime();
     }
 
-    if (delta.isTimed()) {
-      mutation.edits().forEach(this::addElementTombstone);
-    }
+    mutation.edits().forEach(this::addElementTombstone);
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     UnreadRevert revert = UnreadRevert.find(record, context);
     for (FieldEdit edit : mutation.edits()) {
@@ -237,7 +235,9 @@ final class MutationEvaluator {
 
   /** A {@code remove} leaves its event time even if its element has not arrived yet. */
   private void addElementTombstone(FieldEdit edit) {
-    if (edit instanceof FieldEdit.EditElements elements && (record.isPresent() || !followsRead)) {
+    if (edit instanceof FieldEdit.EditElements elements
+        && delta.isTimed()
+        && (record.isPresent() || !followsRead)) {
       byte[] path = EntryKey.encodePath(edit.path());
       checkElements(path, elements);
       delta.addElementTombstone(path, delta.createElements(path, elements.removed()));
