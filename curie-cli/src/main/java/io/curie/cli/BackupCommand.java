@@ -3,6 +3,7 @@ package io.curie.cli;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.DroppedHistoryWait;
 import io.curie.cli.backup.BackupDirectory;
 import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
@@ -103,8 +104,10 @@ final class BackupCommand {
       var progress = Progress.createForConsole(getErrorWriter());
       Manifest manifest;
       try (var _ = new InterruptOnShutdown()) {
+        ApiClient site = connect();
+        DroppedHistoryWait.awaitRemoval(site, this::printRemark);
         manifest =
-            new BackupWriter(connect(), new BackupDirectory(root), this::printRemark, progress)
+            new BackupWriter(site, new BackupDirectory(root), this::printRemark, progress)
                 .createBackup(isFull ? BackupWriter.Mode.FULL : BackupWriter.Mode.INCREMENTAL);
       } finally {
         progress.eraseBar();

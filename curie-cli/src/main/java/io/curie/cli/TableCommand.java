@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.DroppedHistoryWait;
 import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ final class TableCommand {
   @Command(
       name = "drop",
       description =
-          "Drop an empty table in all sites. A write that this site has not seen undoes it.")
+          "Drop an empty table and its history in all sites. A write that this site has not seen undoes it.")
   static final class Drop extends SiteCommand {
     @Parameters(paramLabel = "TABLE")
     private String table;
@@ -92,6 +93,7 @@ final class TableCommand {
         deleteRecords(client);
         dropTable(client);
       }
+      DroppedHistoryWait.awaitRemoval(client, this::printRemark);
     }
 
     private void dropTable(ApiClient client) throws IOException {

@@ -74,14 +74,14 @@ final class CopyErasureTest {
   }
 
   @Test
-  void dropOfACopyDoesNotCompleteTheErasure() throws IOException {
+  void erasureAlsoPurgesTheRemovedHistoryOfADroppedCopy() throws IOException {
     execute("table create scratch --history-days 30").assertSuccess();
     copyTable("cases", "scratch");
     execute("table drop scratch --delete-all-records").assertSuccess();
 
-    execute("erase cases patient --yes --wait 120").assertFailure(1, COPIED_ERROR);
+    execute("erase cases patient --yes --wait 120").assertSuccess();
 
-    eraseInCopies("scratch");
+    eraseInCopies();
   }
 
   @Test

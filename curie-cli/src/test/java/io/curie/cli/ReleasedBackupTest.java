@@ -121,7 +121,7 @@ final class ReleasedBackupTest {
   }
 
   @Test
-  void erasureChecksTheHistoryOfADroppedTableOfAnEarlierRelease() throws IOException {
+  void erasureChecksTheHistoryOfATableOfAnEarlierReleaseUntilItsDrop() throws IOException {
     extractFixture("copy-0.2.0.zip");
     var shape = new ClusterShape(1, 1, 2, 1, /* tls= */ false, ClusterShape.ANY_PORT);
     try (DevCluster cluster = DevCluster.create(directory.resolve("cluster"), shape)) {
@@ -129,14 +129,13 @@ final class ReleasedBackupTest {
       execute("site retire site0 --yes").assertSuccess();
       execute("table declare-origin visits --original").assertSuccess();
       execute("table create cases-before --history-days 30").assertSuccess();
-      execute("table drop cases-before --delete-all-records").assertSuccess();
+      execute("delete cases-before 17 --overwrite").assertSuccess();
 
       CommandResult erasure = execute("erase cases 17 --yes --wait 120");
 
       erasure.assertFailure(1, "declare-origin");
       assertThat(erasure.output()).contains("possible copy cases-before");
-      execute("table declare-origin cases-before --copy-of cases").assertSuccess();
-      execute("erase cases-before 17 --yes --allow-absent --wait 0").assertSuccess();
+      execute("table drop cases-before --delete-all-records").assertSuccess();
       execute("erasure-status cases 17 --wait 120").assertSuccess();
       assertThat(ClusterFiles.findText(cluster, "~Qx7#Vk2@Zp9!Jw4")).isEmpty();
     }

@@ -143,7 +143,8 @@ public final class RevertPlanner {
       return new Result(null, new RevertResult(key, List.of(), false, List.of(), null));
     }
     if (jobSteps.isEmpty() || !history.listRevertsOfExpiredWrites().isEmpty()) {
-      return fail(key, ErrorCode.NOT_FOUND, "the history of a write of the job has expired");
+      return fail(
+          key, ErrorCode.NOT_FOUND, "the history of a write of the job has expired or was dropped");
     }
     var planner = new RevertPlanner(record, history, job);
     RevertPlan plan = planner.createPlan();

@@ -34,6 +34,12 @@ public interface Maintenance {
   /** Stages a validated chunk of a restore. After false, it may be sent again to any replica. */
   void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback);
 
+  /**
+   * Returns whether this shard leads {@code partition}, and has removed the history of {@code
+   * table} up to {@code formerSequences}. A leader that has not starts to do so.
+   */
+  boolean pollHistoryRemoval(int partition, String table, VersionVector formerSequences);
+
   /** See {@link GroupHost#stop}. */
   List<StoppedReplica> stopReplicas();
 

@@ -15,6 +15,7 @@ import io.curie.partition.catchup.SpoolDrainer;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.SweepPacer;
+import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.purge.FormerValues;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.recovery.SalvagedState;
@@ -247,6 +248,13 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
                 replica.getLeadership().stageRestoredChunk(chunk, callback);
               }
             });
+  }
+
+  @Override
+  public boolean pollHistoryRemoval(int partition, String table, VersionVector formerSequences) {
+    PartitionReplica replica = findReplica(partition);
+    PartitionLeader leader = replica == null ? null : replica.getLeadership().findLeader();
+    return leader != null && leader.getDroppedHistory().pollRemoval(table, formerSequences);
   }
 
   @Override

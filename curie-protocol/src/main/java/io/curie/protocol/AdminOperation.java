@@ -48,6 +48,7 @@ public enum AdminOperation {
   CREDENTIAL_LIST(Service.CREDENTIALS),
   TABLE_MARK_COPY(Service.TABLE_DROPS),
   TABLE_DECLARE_ORIGIN(Service.TABLE_DROPS),
+  TABLE_PURGE_HISTORY(Service.TABLE_DROPS),
   TABLE_DROP(Service.TABLE_DROPS);
 
   /** The part of a site that executes an operation. */

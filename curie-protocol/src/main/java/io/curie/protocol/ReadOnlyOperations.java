@@ -18,6 +18,7 @@ public final class ReadOnlyOperations {
           AdminOperation.SALVAGE_READ,
           AdminOperation.ERASURE_FILTER,
           AdminOperation.ERASURE_STATUS,
+          AdminOperation.TABLE_PURGE_HISTORY,
           AdminOperation.VERIFY,
           AdminOperation.VERIFY_PROGRESS,
           AdminOperation.CREDENTIAL_LIST);

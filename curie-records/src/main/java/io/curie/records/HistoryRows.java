@@ -36,6 +36,11 @@ public final class HistoryRows {
     return TABLE_PREFIX + recordTable;
   }
 
+  /** Is the inverse of {@link #getTable}; returns null for any other {@code table}. */
+  public static @Nullable String findRecordTable(String table) {
+    return table.startsWith(TABLE_PREFIX) ? table.substring(TABLE_PREFIX.length()) : null;
+  }
+
   public static boolean isRowKey(RecordKey key) {
     byte[] bytes = key.toBytes();
     return bytes[0] == '_'
@@ -99,6 +104,22 @@ public final class HistoryRows {
       range = range.startAfter(RecordKeys.encode(partition, getRowKey(record, afterId)));
     }
     return range.openCursor(reader, StoreTable.RECORDS, /* reverse= */ false);
+  }
+
+  /** Opens the rows of all records of {@code table} that follow the row {@code afterKey}. */
+  public static StoreCursor openTableCursor(
+      StoreReader reader, int partition, String table, @Nullable RecordKey afterKey) {
+    KeyRange range =
+        KeyRange.ofPrefix(RecordKeys.encode(partition, RecordKey.of(getTable(table), "")));
+    if (afterKey != null) {
+      range = range.startAfter(RecordKeys.encode(partition, afterKey));
+    }
+    return range.openCursor(reader, StoreTable.RECORDS, /* reverse= */ false);
+  }
+
+  /** Decodes a key of {@link #openTableCursor}. */
+  public static RecordKey decodeKey(byte[] storeKey) {
+    return RecordKeys.decode(storeKey, 0);
   }
 
   /** Decodes a value of {@link #openCursor}. */

@@ -108,6 +108,8 @@ record ReplicaServer(
       case ReplicaRequest.ResolveStoppedBatches resolve ->
           call.accept(maintenance.resolveStoppedBatches(resolve));
       case ReplicaRequest.ReadSalvagePage read -> call.accept(maintenance.readSalvagePage(read));
+      case ReplicaRequest.RemoveDroppedHistory removal ->
+          call.accept(maintenance.removeDroppedHistory(removal));
       case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, call);
       case ReplicaRequest.PurgeFormerValues purge -> maintenance.purgeFormerValues(purge, call);
     }

@@ -23,6 +23,7 @@ import io.curie.shard.admin.CatalogPublisher;
 import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CatalogWriter;
 import io.curie.shard.admin.CredentialService;
+import io.curie.shard.admin.DroppedHistorySweeper;
 import io.curie.shard.admin.IndexSwitchService;
 import io.curie.shard.admin.MaintenanceService;
 import io.curie.shard.admin.SiteBarrier;
@@ -70,6 +71,7 @@ final class RequestDispatcher {
   private final CatalogPublisher publisher;
   private final CatalogService catalogService;
   private final TableDropService drops;
+  private final DroppedHistorySweeper historySweeper;
   private final CredentialService credentials;
   private final IndexSwitchService indexSwitches;
   private final MaintenanceService maintenance;
@@ -101,6 +103,7 @@ final class RequestDispatcher {
     indexSwitches = new IndexSwitchService(catalogService, directory, epochs);
     catalogs.getReplacedIndexes().setSwitchWriter(indexSwitches::switchToSuccessor);
     drops = new TableDropService(siteClient, catalogService, barrier);
+    historySweeper = new DroppedHistorySweeper(siteClient, directory, catalogService);
     credentials = createCredentialService(catalogService);
     maintenance = new MaintenanceService(siteClient, directory, epochs, catalogs);
   }
@@ -204,6 +207,8 @@ final class RequestDispatcher {
       case TABLE_DROPS -> {
         if (operation == AdminOperation.TABLE_DROP) {
           drops.dropTable(definitions, arguments, origin.context(), origin);
+        } else if (operation == AdminOperation.TABLE_PURGE_HISTORY) {
+          historySweeper.purgeHistory(origin);
         } else if (operation == AdminOperation.TABLE_DECLARE_ORIGIN) {
           definitions.declareOrigin(arguments, origin);
         } else {
@@ -220,6 +225,10 @@ final class RequestDispatcher {
 
   void confirmSuspendedTokens() {
     credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
+  }
+
+  void sweepDroppedHistory() {
+    historySweeper.sweepIfDue(catalogs.get());
   }
 
   void recordBootstrapSetting(BootstrapSetting setting) {

@@ -191,6 +191,7 @@ public final class RequestRouter {
         .schedulePoll();
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
+      environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::sweepDroppedHistory);
     }
   }
 

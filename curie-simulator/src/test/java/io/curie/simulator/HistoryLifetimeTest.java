@@ -325,7 +325,7 @@ final class HistoryLifetimeTest {
   }
 
   @Test
-  void repeatedRevertReportsNoExpiryOfAWriteToTheDroppedTable() {
+  void repeatedRevertOfAWriteToTheDroppedTableChangesNothingAndSaysWhy() {
     var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
     var creation = new Request.PutTable(TABLE, false, null, 30);
     Update update = Update.builder().set("name", "Ada").build();
@@ -347,7 +347,8 @@ final class HistoryLifetimeTest {
 
     assertThat(((RevertPage) sites.call(1, revert)).results())
         .singleElement()
-        .matches(result -> result.failure() == null && !result.isChanged());
+        .matches(result -> !result.isChanged() && result.failure().message().contains("dropped"));
+    assertThat(sites.awaitConvergence()).isEmpty();
   }
 
   @Test

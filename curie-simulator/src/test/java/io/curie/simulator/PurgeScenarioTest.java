@@ -153,7 +153,8 @@ final class PurgeScenarioTest {
         .getNetwork()
         .setExtraDelay((from, to) -> from.site() == 1 && to.site() == 0, Duration.ofSeconds(45));
     sites.call(1, WRITE);
-    sites.runSeconds(0.5);
+    // The stream stops 700 ms after the last status, which may be 250 ms old already.
+    sites.runSeconds(0.2);
     sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
     sites.runSeconds(40);
     List<Value> positions =

@@ -42,7 +42,12 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(long seed, ClusterSettings settings) {
-    cluster = new SimulatedCluster(seed, settings);
+    this(new SimulatedCluster(seed, settings));
+  }
+
+  /** Starts {@code cluster}, whose nodes may have been given other format versions. */
+  ScriptedCluster(SimulatedCluster cluster) {
+    this.cluster = cluster;
     assertThat(cluster.startNodes()).isTrue();
     assertThat(call(0, new Request.PutTable(TABLE, false))).isNotInstanceOf(Response.Failure.class);
     assertThat(call(0, new Request.PutIndex(TABLE, INDEX, List.of(FieldPath.parse("status")))))

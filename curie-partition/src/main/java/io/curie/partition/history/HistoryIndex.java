@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * partition 'h' 'e' string(job) string(table)                    -> int(last day of expiry),
  *                                                                   vector of the expired dots
  * partition 'h' 'f' int(that day) the rest of the 'e' key        -> nothing
+ * partition 'h' 'p' string(table)                                -> {@link DroppedHistory.Progress}
  * </pre>
  */
 public record HistoryIndex(int partition) {
@@ -87,8 +88,21 @@ public record HistoryIndex(int partition) {
     return Math.clamp(TimeUnit.MILLISECONDS.toDays(wallMillis), 0, NO_DAY - 1);
   }
 
+  static @Nullable String findIndexedJob(RecordedWrite write) {
+    return write.operation() == HistoryEntry.Operation.REVERT ? null : write.author().job();
+  }
+
+  void deleteRow(Store store, DroppedHistory.Row row) {
+    HistoryRows.delete(store, partition, row.rowKey());
+    store.delete(
+        StoreTable.STREAMS, encodeDotKey(row.expiryDay(), row.dot().actor(), row.dot().sequence()));
+    if (row.job() != null) {
+      store.delete(StoreTable.STREAMS, encodeJobKey(row.job(), row.rowKey()));
+    }
+  }
+
   void addRow(Store store, RecordKey rowKey, Dot dot, RecordedWrite write) {
-    String job = write.operation() == HistoryEntry.Operation.REVERT ? null : write.author().job();
+    String job = findIndexedJob(write);
     var value = new ByteWriter(rowKey.getSizeBytes() + 8);
     rowKey.encode(value);
     value.writeNullable(job, (name, output) -> output.writeString(name));

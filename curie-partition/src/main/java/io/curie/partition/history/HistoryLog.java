@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The histories of a partition's records: a set of rows that merges by union, and loses a row only
- * by expiry or erasure. Part of the replicated state.
+ * by expiry, erasure or a drop of its table. Part of the replicated state.
  *
  * <p>A write and a stream add a row from its delta. A catch-up adds none, and leaves a {@link
  * HistoryGap} for the leader to fill. What no site can fill stays in {@link MissingHistory}.
@@ -76,6 +76,11 @@ public final class HistoryLog implements HistoryView {
 
   /** By actor, the next day of {@link #removeAbortedRows}, which can repeat after a restart. */
   private final Map<Integer, Integer> removalDaysByActor = new TreeMap<>();
+
+  /** The table whose stored {@link DroppedHistory.Progress} has {@link #droppedSequences}. */
+  private @Nullable String lastAddedTable;
+
+  private VersionVector droppedSequences = VersionVector.EMPTY;
 
   /** The day on which the first row expires. */
   private int firstDay = HistoryIndex.NO_DAY;
@@ -305,9 +310,28 @@ public final class HistoryLog implements HistoryView {
   private void addUnlessErased(RecordKey key, Delta delta) {
     if (records.get(partition, key).isErased()) {
       listener.onErasedRows(key);
-    } else {
+    } else if (!isDropped(key.getTable(), delta.getDot())) {
       addDelta(key, delta);
     }
+  }
+
+  private boolean isDropped(String table, Dot dot) {
+    if (!table.equals(lastAddedTable)) {
+      DroppedHistory.Progress progress = new DroppedHistory(partition, table).findProgress(store);
+      lastAddedTable = table;
+      droppedSequences = progress == null ? VersionVector.EMPTY : progress.sequences();
+    }
+    return dot.isCoveredBy(droppedSequences);
+  }
+
+  /** Removes rows of a dropped table. */
+  public void removeDropped(DroppedHistory.Step step) {
+    for (DroppedHistory.Row row : step.rows()) {
+      index.deleteRow(store, row);
+      listener.onRowChanged(row.rowKey());
+    }
+    new DroppedHistory(partition, step.table()).storeProgress(store, step.progress());
+    lastAddedTable = null;
   }
 
   /** Removes the rows of the erased record {@code key}. */

@@ -52,6 +52,7 @@ public final class PartitionLeader {
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
   private final HistoryLeader history;
+  private final DroppedHistoryRemover droppedHistory;
   private final Runnable update;
   private final WriteHolds writeHolds;
   private final ProposalQueue proposals;
@@ -130,6 +131,7 @@ public final class PartitionLeader {
             this::proposeDeltas,
             branchMatcher);
     history = new HistoryLeader(services, group, state, streams, () -> this.latestEpoch);
+    droppedHistory = new DroppedHistoryRemover(services, group, state);
     catchUp =
         new CatchUpLeader(
             services.environment(),
@@ -173,6 +175,7 @@ public final class PartitionLeader {
     streams.close();
     batches.close();
     history.close();
+    droppedHistory.close();
     proposals.close();
     writeHolds.releaseAll();
   }
@@ -185,6 +188,10 @@ public final class PartitionLeader {
     } else {
       proposals.addWrite(write);
     }
+  }
+
+  public DroppedHistoryRemover getDroppedHistory() {
+    return droppedHistory;
   }
 
   public BatchLeader getBatches() {

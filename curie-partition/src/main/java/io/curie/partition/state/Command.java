@@ -10,6 +10,7 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.history.DroppedHistory;
 import io.curie.partition.history.HistoryGap;
 import io.curie.partition.history.HistoryLog;
 import io.curie.partition.history.HistoryMessage;
@@ -24,6 +25,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.work.WorkClass;
 import java.util.List;
 import java.util.function.Predicate;
@@ -257,6 +259,11 @@ public sealed interface Command {
     }
   }
 
+  /** Runs {@link HistoryLog#removeDropped}. */
+  @Tag(124)
+  @Encoded.Since(FormatVersion.V6)
+  record RemoveDroppedHistory(DroppedHistory.Step step) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
@@ -281,6 +288,7 @@ public sealed interface Command {
       case PruneFloors.ALL_RUNS_TAG,
           PruneFloors.RECENT_RUNS_TAG,
           CommandCodec.EXPIRE_HISTORY_TAG,
+          CommandCodec.REMOVE_DROPPED_HISTORY_TAG,
           CommandCodec.REMOVE_HIDDEN_HISTORY_TAG ->
           WorkClass.CLEANUP;
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;

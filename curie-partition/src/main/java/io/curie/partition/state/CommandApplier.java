@@ -189,6 +189,7 @@ public final class CommandApplier {
       case Command.AddHistory add -> history.addItems(add.items(), add.filledGap());
       case Command.EndHistoryPull end -> end.applyTo(history);
       case Command.ExpireHistory(int day) -> history.removeExpired(day);
+      case Command.RemoveDroppedHistory removal -> history.removeDropped(removal.step());
       case Command.RemoveHiddenHistory removal ->
           removal.applyTo(history, epochs.findEpoch(), deltas);
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());

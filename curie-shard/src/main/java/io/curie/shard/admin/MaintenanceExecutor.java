@@ -121,6 +121,17 @@ public record MaintenanceExecutor(
     }
   }
 
+  public ReplicaReply removeDroppedHistory(ReplicaRequest.RemoveDroppedHistory request) {
+    var finished = new BitSet();
+    request
+        .sequencesByPartition()
+        .forEach(
+            (partition, sequences) ->
+                finished.set(
+                    partition, replicas.pollHistoryRemoval(partition, request.table(), sequences)));
+    return new ReplicaReply.HistoryRemoved(finished);
+  }
+
   public ReplicaReply stopReplicas() {
     return new ReplicaReply.Stopped(replicas.stopReplicas(), replicas.getVersion());
   }

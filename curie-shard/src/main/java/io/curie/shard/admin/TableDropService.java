@@ -1,6 +1,7 @@
 package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
@@ -8,6 +9,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.FormerWrites;
 import io.curie.shard.gateway.RequestContext;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -18,11 +20,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * Drops tables. A drop deletes no record: it hides a table for as long as the table is empty. So a
- * write that the drop did not see, in any site, brings the table back with its indexes.
+ * write that the drop did not see, in any site, brings the table back with its indexes. The history
+ * of the writes that it did see is removed; see {@link DroppedHistorySweeper}.
  */
 public record TableDropService(
     SiteClient siteClient, CatalogService catalogService, SiteBarrier barrier) {
@@ -45,17 +49,72 @@ public record TableDropService(
         context,
         callback,
         catalog ->
-            checkEmpty(
+            planHistoryRemoval(
+                catalog,
                 catalog.getTable(table).name(),
                 context,
                 callback,
-                isEmpty -> {
-                  if (isEmpty) {
-                    requestService.applyChanges(List.of(marker), Map.of(), callback);
-                  } else {
-                    callback.accept(refusal);
-                  }
-                }));
+                changes ->
+                    checkEmpty(
+                        table,
+                        context,
+                        callback,
+                        isEmpty -> {
+                          if (isEmpty) {
+                            changes.add(marker);
+                            requestService.applyChanges(changes, Map.of(), callback);
+                          } else {
+                            callback.accept(refusal);
+                          }
+                        })));
+  }
+
+  /**
+   * Plans the change that ends the history of {@code table}, if it can have one. The table must be
+   * found empty afterward, so that none of those writes has left a record.
+   */
+  private void planHistoryRemoval(
+      Catalog catalog,
+      String table,
+      RequestContext context,
+      Consumer<Response> onFailure,
+      Consumer<List<CatalogChange>> onSuccess) {
+    String historyKey = Catalog.getHistoryKey(table);
+    String key = Catalog.getFormerWritesKey(table);
+    catalogService.readContexts(
+        List.of(historyKey, key),
+        onFailure,
+        contexts -> {
+          List<CatalogChange> changes = new ArrayList<>();
+          if (!contexts.containsKey(historyKey) && catalog.listPresentCopyMarks(table).isEmpty()) {
+            onSuccess.accept(changes);
+            return;
+          }
+          readAppliedWrites(
+              context,
+              onFailure,
+              definition -> {
+                changes.add(CatalogChange.put(key, definition).withContext(contexts.get(key)));
+                onSuccess.accept(changes);
+              });
+        });
+  }
+
+  /** Reads what all partitions have applied, as the definition of {@link FormerWrites}. */
+  void readAppliedWrites(
+      RequestContext context, Consumer<Response> onFailure, Consumer<Value> onSuccess) {
+    Scatter.start(
+        context.addCancellation(siteClient),
+        /* reservation= */ null,
+        siteClient.getAllPartitions(),
+        ReplicaReply.Sequences.class,
+        ReplicaRequest.ReadSequences::new,
+        parts -> {
+          Map<Integer, VersionVector> sequences = new TreeMap<>();
+          parts.forEach(part -> sequences.putAll(part.reply().sequencesByPartition()));
+          onSuccess.accept(new FormerWrites(List.copyOf(sequences.values())).toDefinition());
+        },
+        onFailure);
   }
 
   /**
@@ -106,8 +165,8 @@ public record TableDropService(
             return;
           }
           readTable(
+              context.addCancellation(siteClient),
               table,
-              context,
               callback,
               own -> {
                 if (own.findTable(table) != null) {
@@ -121,10 +180,10 @@ public record TableDropService(
   }
 
   /** {@code callback} receives the failure of the read, or the one that {@code action} throws. */
-  private void readTable(
-      String table, RequestContext context, Consumer<Response> callback, Consumer<Catalog> action) {
+  static void readTable(
+      SiteClient client, String table, Consumer<Response> callback, Consumer<Catalog> action) {
     Scatter.start(
-        context.addCancellation(siteClient),
+        client,
         Partitioner.SYSTEM_PARTITION,
         ReplicaReply.Definitions.class,
         new ReplicaRequest.ReadTable(table),

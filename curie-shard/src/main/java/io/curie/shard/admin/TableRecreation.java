@@ -1,22 +1,15 @@
 package io.curie.shard.admin;
 
-import io.curie.crdt.VersionVector;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.CopyMark;
-import io.curie.shard.catalog.FormerWrites;
 import io.curie.shard.gateway.RequestContext;
-import io.curie.shard.rpc.ReplicaReply;
-import io.curie.shard.rpc.ReplicaRequest;
-import io.curie.shard.rpc.Scatter;
-import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -60,18 +53,11 @@ record TableRecreation(
       confirmDrop(keys, contexts, isUnused, List.of());
       return;
     }
-    SiteClient siteClient = context.addCancellation(drops.siteClient());
-    Scatter.start(
-        siteClient,
-        /* reservation= */ null,
-        siteClient.getAllPartitions(),
-        ReplicaReply.Sequences.class,
-        ReplicaRequest.ReadSequences::new,
-        parts -> {
-          Map<Integer, VersionVector> sequences = new TreeMap<>();
-          parts.forEach(part -> sequences.putAll(part.reply().sequencesByPartition()));
+    drops.readAppliedWrites(
+        context,
+        callback,
+        definition -> {
           String key = Catalog.getFormerWritesKey(table.name());
-          Value definition = new FormerWrites(List.copyOf(sequences.values())).toDefinition();
           List<CatalogChange> changes = new ArrayList<>();
           changes.add(CatalogChange.put(key, definition).withContext(contexts.get(key)));
           marks.stream()
@@ -79,8 +65,7 @@ record TableRecreation(
               .distinct()
               .forEach(writesKey -> changes.add(CatalogChange.put(writesKey, definition)));
           confirmDrop(keys, contexts, isUnused, changes);
-        },
-        callback);
+        });
   }
 
   private void confirmDrop(

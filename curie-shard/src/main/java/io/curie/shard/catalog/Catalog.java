@@ -270,6 +270,11 @@ public final class Catalog {
     return omitsDroppedTables || !droppedTables.isEmpty();
   }
 
+  /** Returns false only if no table, dropped ones included, has {@link FormerWrites}. */
+  public boolean mayHaveFormerWrites() {
+    return omitsDroppedTables() || !formerWritesByKey.isEmpty();
+  }
+
   /**
    * Returns the tables that are hidden while they are empty. Their indexes stay defined. A shard's
    * copy {@linkplain #omitsDroppedTables omits} them.

@@ -15,9 +15,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * The writes that a site had applied when it created a dropped table again. Their history is that
- * of the dropped table. Any other write keeps its history, also one of a site that had not learned
- * of the drop or of the creation.
+ * The writes that a site had applied when it dropped a table, or created it again. Their history is
+ * that of the dropped table, and is hidden until it has been removed. Any other write keeps its
+ * history, also one of a site that had not learned of the drop or of the creation.
  *
  * @param sequencesByPartition empty if the table has no such writes
  * @param recreationMillis the time of a creation that did not record its sequences, like those of

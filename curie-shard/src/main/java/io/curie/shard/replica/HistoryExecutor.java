@@ -244,6 +244,17 @@ public record HistoryExecutor(
             omitFormerRanges(listLostRanges(replica, scope, /* job= */ null), scope).stream()));
   }
 
+  /** The history of a dropped table is removed, and may have had edits concurrent with a job. */
+  private static List<HistoryGap> addFormerRanges(
+      List<HistoryGap> ranges, ReplicaRequest.HistoryScope scope) {
+    List<HistoryGap> all = new ArrayList<>(ranges);
+    VersionVector former = scope.formerSequences();
+    for (int index = 0; index < former.size(); index++) {
+      all.add(new HistoryGap(former.getActor(index), 0, former.getCounter(index)));
+    }
+    return all;
+  }
+
   private static List<HistoryGap> omitFormerRanges(
       List<HistoryGap> ranges, ReplicaRequest.HistoryScope scope) {
     return ranges.stream()
@@ -307,7 +318,8 @@ public record HistoryExecutor(
     long nowMillis = environment.siteClock().getEarliestMillis();
     var losses =
         new LostRanges(
-            listLostRanges(replica, request.scope(), /* job= */ null),
+            addFormerRanges(
+                listLostRanges(replica, request.scope(), /* job= */ null), request.scope()),
             omitFormerRanges(
                 listLostRanges(replica, request.scope(), request.job()), request.scope()));
     StoreSnapshot snapshot = store.openSnapshot();
@@ -406,7 +418,7 @@ public record HistoryExecutor(
                 : RevertPlanner.fail(
                     key.getKey(),
                     ErrorCode.NOT_FOUND,
-                    "the record is not reverted: some history of %s is lost, and may have had a later edit of it"
+                    "the record is not reverted: some history of %s is lost or dropped, and may have had a later edit of it"
                         .formatted(String.join(", ", listSites(lostEdits.stream())))));
       }
     }
@@ -427,7 +439,7 @@ public record HistoryExecutor(
     }
     return unobservedRanges.isEmpty()
         ? null
-        : "some history of %s is lost, and may have had later edits of the job's records"
+        : "some history of %s is lost or dropped, and may have had later edits of the job's records"
             .formatted(String.join(", ", listSites(unobservedRanges.stream())));
   }
 

@@ -76,6 +76,7 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.ReportQueryLoad _,
           ReplicaRequest.ReadTerms _,
           ReplicaRequest.ListStoredTables _,
+          ReplicaRequest.RemoveDroppedHistory _,
           ReplicaRequest.ReadSequences _,
           ReplicaRequest.SyncCatalog _,
           ReplicaRequest.ReadCatalogCopy _,

@@ -110,6 +110,11 @@ public interface ReplicaReply {
   @Tag(122)
   record Sequences(Map<Integer, VersionVector> sequencesByPartition) implements ReplicaReply {}
 
+  /** The partitions that the shard leads, and in which the removal is finished. */
+  @Tag(200)
+  @Encoded.Since(FormatVersion.V6)
+  record HistoryRemoved(BitSet partitions) implements ReplicaReply {}
+
   @Tag(70)
   record Tables(List<String> names) implements ReplicaReply {}
 

@@ -32,6 +32,7 @@ import io.curie.records.TermSavepoint;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -420,6 +421,15 @@ public sealed interface ReplicaRequest {
   /** Lists the tables that may have records in {@code partitions}; {@link ReplicaReply.Tables}. */
   @Tag(70)
   record ListStoredTables(BitSet partitions) implements ReplicaRequest {}
+
+  /**
+   * Makes the leaders among these partitions remove the history of {@code table} up to their
+   * sequences; {@link ReplicaReply.HistoryRemoved}.
+   */
+  @Tag(200)
+  @Encoded.Since(FormatVersion.V6)
+  record RemoveDroppedHistory(String table, Map<Integer, VersionVector> sequencesByPartition)
+      implements ReplicaRequest {}
 
   /** Looks for a present record of {@code table}; {@link ReplicaReply.RecordSearch}. */
   @Tag(71)
