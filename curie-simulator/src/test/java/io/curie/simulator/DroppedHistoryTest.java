@@ -36,6 +36,7 @@ final class DroppedHistoryTest {
     sites.call(0, createUpdate(OTHER_TABLE, "case", "Another Name"));
     createAndDelete(1, 300);
     sites.awaitConvergence();
+    sites.runSeconds(2);
     assertThat(countRows(0, StoreTable.RECORDS, NAME)).isEqualTo(3 * 600);
 
     dropTable(0);
