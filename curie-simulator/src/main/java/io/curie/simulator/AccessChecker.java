@@ -20,8 +20,16 @@ import org.jspecify.annotations.Nullable;
  * record or field, and all that the {@link History} proves to be within those limits.
  */
 final class AccessChecker {
-  /** Permits every update of the workload, but makes the logs and salvages hold a restriction. */
-  static final Restriction WRITER = new Restriction(List.of(), List.of(FieldPath.of("unwritten")));
+  /**
+   * Permits every update of a record that is not erased, but leaves a restriction in the logs and
+   * an access entry in the record.
+   */
+  static final Restriction WRITER =
+      new Restriction(
+          List.of(
+              new Restriction.Limit(
+                  Schema.REGION_EDIT.path(), List.of(Schema.REGION_EDIT.value()))),
+          List.of(FieldPath.of("unwritten")));
 
   static final Value OPEN = Value.of("open");
   static final Restriction READER =

@@ -40,6 +40,7 @@ final class Form {
       Value value = read.fields().get(path);
       if (value != null
           && !path.equals(Schema.TRACE)
+          && !path.equals(Schema.REGION_EDIT.path())
           && edits.stream().noneMatch(edit -> edit.path().startsWith(path))) {
         addUneditedField(path, value);
       }

@@ -193,7 +193,8 @@ final class History {
       new RefusalChecker(write, getKey(write.key).updates, getKey(write.key).deletes)
           .checkContextWasRequired(cluster.getNetwork().getHeardNanos(write.site));
     }
-    if (code == ErrorCode.ERASED
+    // An erased record is inaccessible to a regional token.
+    if ((code == ErrorCode.ERASED || code == ErrorCode.FORBIDDEN)
         && getKey(write.key).deletes.stream().noneMatch(other -> other.kind == Write.Kind.ERASE)) {
       throw new Violation("erasure", write + " failed, but key=" + write.key + " was never erased");
     }
@@ -297,6 +298,13 @@ final class History {
       } catch (Violation e) {
         throw new Violation("atomic batch", "a read shows a part: " + e.getMessage());
       }
+    }
+  }
+
+  /** Settles {@code key} in every site, also if the outcome of some of its writes is unknown. */
+  void recordConvergence(String key, @Nullable RecordBody body) {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      getKey(key).settledReads.put(site, new SettledRead(cluster.getEvents().getNowNanos(), body));
     }
   }
 

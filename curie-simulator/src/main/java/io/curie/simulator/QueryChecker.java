@@ -24,7 +24,7 @@ final class QueryChecker {
   static final Where ANY_STATUS = Where.ALL.andRange(Schema.STATUS.toString(), "", null);
 
   /** A query misses no change older than this. */
-  private static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The size of one change in the term history, according to docs/queries.md. */
   private static final long CHANGE_BYTES = 80;

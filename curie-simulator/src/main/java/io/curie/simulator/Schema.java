@@ -22,6 +22,10 @@ final class Schema {
   /** A set with the id of each update. */
   static final FieldPath TRACE = FieldPath.parse("trace");
 
+  /** A constant that each update sets, so that a regional token may write every record. */
+  static final FieldEdit.SetValue REGION_EDIT =
+      new FieldEdit.SetValue(FieldPath.parse("region"), Value.of("north"));
+
   /** The indexed register, with few distinct values. */
   static final FieldPath STATUS = FieldPath.parse("status");
 
@@ -48,7 +52,17 @@ final class Schema {
   static final List<FieldPath> LAB_FIELDS =
       List.of(FieldPath.parse("lab.kind"), FieldPath.parse("lab.result"));
   static final List<FieldPath> FIELDS =
-      List.of(TRACE, STATUS, NOTE, ADDRESS, LAB, SYMPTOMS, VISITS, CONTACTS, PADDING);
+      List.of(
+          TRACE,
+          STATUS,
+          NOTE,
+          ADDRESS,
+          LAB,
+          SYMPTOMS,
+          VISITS,
+          CONTACTS,
+          PADDING,
+          REGION_EDIT.path());
   static final List<Value> STATUSES =
       List.of(Value.of("new"), Value.of("open"), Value.of("closed"));
 
@@ -84,7 +98,9 @@ final class Schema {
         if (random.nextBoolean(0.1)) {
           edits.add(new FieldEdit.SetValue(field, Value.of("p".repeat(800))));
         }
-      } else if (!field.equals(TRACE) && random.nextBoolean(0.3)) {
+      } else if (!field.equals(TRACE)
+          && !field.equals(REGION_EDIT.path())
+          && random.nextBoolean(0.3)) {
         boolean isUnset = !field.equals(VISITS) && random.nextBoolean(0.2);
         edits.add(isUnset ? new FieldEdit.Unset(field) : drawEdit(field, random, uniqueValue));
       }

@@ -173,6 +173,7 @@ final class Simulation {
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       checkDurability(site);
     }
+    workload.checkConvergedQueries(records);
     return records;
   }
 

@@ -59,7 +59,13 @@ final class SiteClient {
     Consumer<Response> checkingCallback =
         response -> {
           if (response instanceof Response.Failure failure) {
-            checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
+            checkFailure(
+                request,
+                !caller.restriction().isEmpty(),
+                failure,
+                startNanos,
+                hasForeignVersion,
+                hasForeignContext);
           } else {
             incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
           }
@@ -116,6 +122,7 @@ final class SiteClient {
 
   private void checkFailure(
       Request request,
+      boolean isRestricted,
       Response.Failure failure,
       long startNanos,
       boolean hasForeignVersion,
@@ -133,6 +140,7 @@ final class SiteClient {
                   || hasForeignContext
                   || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
           case SNAPSHOT_EXPIRED -> true; // SnapshotChecker knows when the snapshot was opened.
+          case FORBIDDEN -> isRestricted && request.unwrap() instanceof Request.Write;
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING -> request instanceof Request.DropIndex || !isHealthy;
           // An attempt went to a node that exited, and site_behind of the next does not rule it

@@ -5,6 +5,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -114,6 +115,26 @@ final class Workload {
     }
   }
 
+  /** Checks queries and counts against the {@code records} on which all sites have converged. */
+  void checkConvergedQueries(Map<String, RecordBody> records) {
+    keys.forEach(key -> history.recordConvergence(key, records.get(key)));
+    cluster.getEvents().runFor(Duration.ofNanos(QueryChecker.INDEX_DELAY_NANOS));
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      SiteClient client = createGatewayClient(site);
+      for (int count = 0; count < 10; count++) {
+        queries.startTermQuery(client);
+        queries.startCount(client);
+      }
+    }
+    cluster.awaitResponses();
+  }
+
+  private SiteClient createGatewayClient(int site) {
+    var client = new SiteClient(cluster, faults, site);
+    client.setGateway(random.chooseElement(cluster.getNodes(site)));
+    return client;
+  }
+
   /** Requests come in bursts, so that races are frequent and most epochs are cheap. */
   private void scheduleBurst() {
     if (cluster.getEvents().getNowNanos() < endNanos) {
@@ -131,8 +152,7 @@ final class Workload {
    * share calls, barriers and results, beside writes of the key that the gets read.
    */
   private void startGatewayBurst(int site) {
-    var client = new SiteClient(cluster, faults, site);
-    client.setGateway(random.chooseElement(cluster.getNodes(site)));
+    SiteClient client = createGatewayClient(site);
     String key = drawKey();
     long durationNanos = random.nextLogUniform(10_000, 30_000_000);
     for (long count = random.nextLogUniform(4, 40); count > 0; count--) {
@@ -278,6 +298,7 @@ final class Workload {
           boolean isPermanent =
               code == ErrorCode.PRECONDITION_FAILED
                   || code == ErrorCode.CONTEXT_REQUIRED
+                  || code == ErrorCode.FORBIDDEN
                   || code == ErrorCode.ERASED;
           if (isLost
               || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {

@@ -141,6 +141,7 @@ final class Write {
         }
         List<FieldEdit> allEdits = new ArrayList<>(requestEdits);
         allEdits.add(createTraceEdit());
+        allEdits.add(Schema.REGION_EDIT);
         var update = new Update(allEdits, keepsRecord, token, requirement, overwrite, false);
         yield new Request.UpdateRecord(Schema.TABLE, key, update, idempotencyKey);
       }
@@ -149,7 +150,7 @@ final class Write {
 
   RecordImport createRow() {
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
-    for (FieldEdit edit : Iterables.concat(edits, List.of(createTraceEdit()))) {
+    for (FieldEdit edit : Iterables.concat(edits, List.of(createTraceEdit(), Schema.REGION_EDIT))) {
       fields.put(edit.path(), List.of(requireNonNull(findImportedValue(edit))));
     }
     return new RecordImport(

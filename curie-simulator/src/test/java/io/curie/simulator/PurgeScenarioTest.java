@@ -4,17 +4,21 @@ import static io.curie.simulator.ScriptedCluster.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.SnapshotRequest;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.runtime.Message;
 import io.curie.runtime.Tuning;
+import io.curie.shard.MessageCodec;
 import io.curie.storage.StoreTable;
 import io.curie.storage.wal.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -152,11 +156,23 @@ final class PurgeScenarioTest {
         .cluster
         .getNetwork()
         .setExtraDelay((from, to) -> from.site() == 1 && to.site() == 0, Duration.ofSeconds(45));
+    var isSent = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) ->
+                isSent.compareAndSet(
+                    false,
+                    source.site() == 1
+                        && Traffic.STREAM_DELTAS.includes(message)
+                        && hasMarker(message)));
     sites.call(1, WRITE);
-    // The stream stops 700 ms after the last status, which may be 250 ms old already.
-    sites.runSeconds(0.2);
+    // The erasure must reach site 1 before site 0 takes the delayed link for cut.
+    assertThat(sites.cluster.getEvents().runUntil(isSent::get, Duration.ofSeconds(1))).isTrue();
     sites.call(0, new Request.EraseRecord(TABLE, "erased", null));
     sites.runSeconds(40);
+    assertThat(arePurgedAfter(sites, List.of())).as("each site's own state").isTrue();
     List<Value> positions =
         IntStream.range(0, 2)
             .mapToObj(site -> readStatus(sites, site, List.of()).get("position"))
@@ -169,9 +185,8 @@ final class PurgeScenarioTest {
       isLogged = sites.cluster.getNodes(0).stream().anyMatch(PurgeScenarioTest::hasMarkerInLog);
     }
 
-    assertThat(isReported && isLogged)
-        .as("whether a log gets the value after the reports")
-        .isFalse();
+    assertThat(isLogged).as("whether the delayed value reaches a log").isTrue();
+    assertThat(isReported).as("whether all sites have reported the purge before that").isFalse();
     new SiteOperator(sites, 0).waitUntil(_ -> arePurgedAfter(sites, positions));
     assertThat(sites.cluster.getNodes(0)).noneMatch(PurgeScenarioTest::hasMarkerInLog);
   }
@@ -238,6 +253,12 @@ final class PurgeScenarioTest {
         .execute("erasure.status", Map.of("table", TABLE, "key", key))
         .get("state")
         .equals(Value.of("purged"));
+  }
+
+  private static boolean hasMarker(Message message) {
+    var writer = new ByteWriter();
+    MessageCodec.encode(message, writer);
+    return new String(writer.toByteArray(), ISO_8859_1).contains(MARKER);
   }
 
   static boolean hasMarkerInLog(SimulatedNode node) {
