@@ -18,7 +18,7 @@ public final class BenchOptions {
       names = "--workload",
       paramLabel = "NAME",
       description =
-          "registry, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set, feed or node-changes.")
+          "registry, site, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set, feed or node-changes.")
   @Nullable String workloadName;
 
   @Option(names = "--trace", paramLabel = "FILE", description = "Replay a trace instead.")

@@ -4,6 +4,7 @@ import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
 import io.curie.bench.run.Workload;
+import io.curie.bench.site.SiteWorkload;
 import io.curie.bench.trace.TraceWorkload;
 import io.curie.bench.workload.ClassesWorkload;
 import io.curie.bench.workload.FailoverWorkload;
@@ -42,14 +43,17 @@ public final class Benchmark {
     WorkloadOptions.checkRange("--bulks-in-flight", options.bulksInFlight, 1, 1e4);
     WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
     workload = createWorkload(options);
-    boolean isScalable = workload instanceof RegistryWorkload || workload instanceof HealWorkload;
+    boolean isScalable =
+        workload instanceof RegistryWorkload
+            || workload instanceof HealWorkload
+            || workload instanceof SiteWorkload;
     if (options.hasSeveralProcesses() && (!isScalable || options.table == null)) {
       throw new IllegalArgumentException(
-          "--process-count needs --table, and --workload registry or heal");
+          "--process-count needs --table, and --workload registry, heal or site");
     }
     if (options.workloadOptions.samplesCases() && !isScalable) {
       throw new IllegalArgumentException(
-          "--reuse-table and --checked-records need --workload registry or heal");
+          "--reuse-table and --checked-records need --workload registry, heal or site");
     }
     if (options.workloadOptions.reusesTable()
         && (options.table == null || (options.hasSeveralProcesses() && options.seed == null))) {
@@ -121,6 +125,7 @@ public final class Benchmark {
     }
     return switch (Objects.requireNonNull(options.workloadName)) {
       case "registry" -> new RegistryWorkload(workloadOptions);
+      case "site" -> new SiteWorkload(workloadOptions);
       case "classes" -> new ClassesWorkload(workloadOptions);
       case "patterns" -> new PatternsWorkload(workloadOptions);
       case "heal" -> new HealWorkload(workloadOptions);
@@ -133,7 +138,7 @@ public final class Benchmark {
       case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
-              "--workload is %s, but must be registry, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set, feed or node-changes"
+              "--workload is %s, but must be registry, site, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set, feed or node-changes"
                   .formatted(options.workloadName));
     };
   }

@@ -10,7 +10,13 @@ public enum OperationClass {
   QUERY,
   COUNT,
   MULTI_GET,
-  BULK;
+  BULK,
+
+  /** A query by patient id, which only the site run separates from {@link #QUERY}. */
+  LOOKUP,
+
+  /** A round trip to a node's kernel, which is no operation of the store. */
+  ECHO;
 
   public static OperationClass of(Request request) {
     return switch (request) {

@@ -2,6 +2,8 @@ package io.curie.bench.measure;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,6 +37,9 @@ public record PhaseResult(
       long errorCount,
       Map<OperationClass, Double> p99Ms) {}
 
+  /** A figure that is too long for the text, and appears only in the JSON report. */
+  public record Details(@JsonValue Object value) {}
+
   @JsonAnyGetter
   Map<String, Object> getFiguresAsMembers() {
     return figures;
@@ -58,12 +63,13 @@ public record PhaseResult(
     if (operationCount > 0 && remoteVisibilityMs.count() > 0) {
       text.append(describeLatency("visibility", remoteVisibilityMs));
     }
-    figures.forEach(
-        (figure, value) ->
-            text.append(
-                value instanceof Double number
-                    ? String.format(Locale.ROOT, "%n  %s: %.2f", figure, number)
-                    : String.format(Locale.ROOT, "%n  %s: %s", figure, value)));
+    Maps.filterValues(figures, value -> !(value instanceof Details))
+        .forEach(
+            (figure, value) ->
+                text.append(
+                    value instanceof Double number
+                        ? String.format(Locale.ROOT, "%n  %s: %.2f", figure, number)
+                        : String.format(Locale.ROOT, "%n  %s: %s", figure, value)));
     return text.toString();
   }
 

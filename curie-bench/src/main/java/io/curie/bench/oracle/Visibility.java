@@ -59,6 +59,13 @@ public final class Visibility {
     }
   }
 
+  /**
+   * Returns a time before which all writes that {@code source} acknowledged are in {@code target}.
+   */
+  public long getHorizonNanos(int source, int target) {
+    return horizons.get(target)[source];
+  }
+
   /** Returns a time before which all acknowledged writes are in all sites. */
   public long getCommonHorizonNanos() {
     long minimum = Long.MAX_VALUE;

@@ -63,11 +63,16 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  /** Stops generating. */
+  public void stop() {
+    isStopped = true;
+    threads.forEach(LockSupport::unpark);
+  }
+
   /** Stops generating, and waits for the unanswered requests. */
   @Override
   public void close() {
-    isStopped = true;
-    threads.forEach(LockSupport::unpark);
+    stop();
     try {
       awaitCompletion();
     } catch (InterruptedException e) {

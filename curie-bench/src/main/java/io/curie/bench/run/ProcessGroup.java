@@ -14,7 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The barriers of the processes that run one benchmark together. They are records in one site of
@@ -28,6 +31,9 @@ final class ProcessGroup {
   private final Driver.Connection connection;
   private final String table;
   private int barrierNumber;
+
+  /** The last read of {@link #pollArrival} at this barrier. */
+  private @Nullable CompletableFuture<Response> arrivalRead;
 
   ProcessGroup(Run.Settings settings, String table, Driver.Connection connection) {
     this.settings = settings;
@@ -63,7 +69,7 @@ final class ProcessGroup {
     if (process.isAlone()) {
       return List.of(message);
     }
-    List<String> keys = IntStream.range(0, process.count()).mapToObj(this::getKey).toList();
+    List<String> keys = listKeys();
     long deadlineNanos = Clock.getNanos() + settings.timeout().toNanos();
     Map<String, String> messagesByKey = new HashMap<>();
     List<String> missingKeys = new ArrayList<>(keys);
@@ -80,7 +86,21 @@ final class ProcessGroup {
       missingKeys.removeAll(messagesByKey.keySet());
     }
     barrierNumber++;
+    arrivalRead = null;
     return keys.stream().map(messagesByKey::get).toList();
+  }
+
+  /** Returns whether another process is known to wait at the next barrier, without blocking. */
+  boolean pollArrival() {
+    if (settings.process().isAlone() || (arrivalRead != null && !arrivalRead.isDone())) {
+      return false;
+    }
+    boolean hasArrived =
+        arrivalRead != null
+            && arrivalRead.join() instanceof Response.Records records
+            && records.records().stream().anyMatch(Objects::nonNull);
+    arrivalRead = connection.send(new Request.MultiGet(table, listKeys(), null));
+    return hasArrived;
   }
 
   /** Makes the other processes fail at the next barrier, which this one will not reach. */
@@ -108,6 +128,10 @@ final class ProcessGroup {
       }
     }
     return messagesByKey;
+  }
+
+  private List<String> listKeys() {
+    return IntStream.range(0, settings.process().count()).mapToObj(this::getKey).toList();
   }
 
   private String getKey(int processIndex) {

@@ -245,13 +245,12 @@ public final class Run implements AutoCloseable {
         });
   }
 
-  /** Like an application server, a process uses one site if the sites' shares stay equal. */
   private List<Session> listLoadSessions() {
-    boolean usesAllSites = settings.process().count() % getSiteCount() != 0;
+    boolean usesAllSites = settings.process().usesAllSites(getSiteCount());
     return listSessions(site -> usesAllSites || site == getHomeSite());
   }
 
-  private List<Session> listSessions(IntPredicate includesSite) {
+  public List<Session> listSessions(IntPredicate includesSite) {
     return IntStream.range(0, settings.sessionsPerSite() * getSiteCount())
         .filter(number -> includesSite.test(number % getSiteCount()))
         .mapToObj(number -> getSession(number % getSiteCount(), number / getSiteCount()))
@@ -319,6 +318,30 @@ public final class Run implements AutoCloseable {
   /** Waits for all processes, and returns the sum of their values. */
   public long sumOverProcesses(long value) {
     return processGroup.exchange(Long.toString(value)).stream().mapToLong(Long::parseLong).sum();
+  }
+
+  /** Waits for all processes, and returns the {@code message} of each. */
+  public List<String> exchangeMessages(String message) {
+    return processGroup.exchange(message);
+  }
+
+  /** See {@link ProcessGroup#pollArrival}. */
+  public boolean pollOtherProcessArrival() {
+    return processGroup.pollArrival();
+  }
+
+  /** Returns the age of the last probe of the site {@code source} that {@code target} has shown. */
+  public double getLagSeconds(int source, int target) {
+    return Clock.getSecondsSince(visibility.getHorizonNanos(source, target));
+  }
+
+  /** Leaves the delays to other sites out of the phases' remote visibility. */
+  public void measureVisibilityOnlyIn(int site) {
+    probe.restrictTarget(site);
+  }
+
+  public SplittableRandom splitRandom() {
+    return random.split();
   }
 
   /** Waits until all processes have called this method. */
@@ -494,7 +517,8 @@ public final class Run implements AutoCloseable {
     }
   }
 
-  void reportError(Response.Failure failure) {
+  /** Counts a failed operation, and prints it if it is the first with its code. */
+  public void reportError(Response.Failure failure) {
     phase.recordError(failure.code());
     if (printedErrorCodes.add(failure.code())) {
       progress.accept("first " + failure.code().getWireName() + " error: " + failure.message());
@@ -517,8 +541,8 @@ public final class Run implements AutoCloseable {
     return oracle;
   }
 
-  private int getHomeSite() {
-    return settings.process().index() % getSiteCount();
+  public int getHomeSite() {
+    return settings.process().getHomeSite(getSiteCount());
   }
 
   /** A process that checks only some of the keys reads only those. */

@@ -1,9 +1,10 @@
 package io.curie.bench.run;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.OperationClass;
-import io.curie.bench.measure.Phase;
 import io.curie.bench.oracle.Oracle;
 import io.curie.bench.oracle.View;
 import io.curie.bench.oracle.Write;
@@ -22,6 +23,12 @@ public final class Session implements Load.Sender, AutoCloseable {
   private final Run run;
   private final Driver.Connection trafficConnection;
   private final Driver.Connection bulkConnection;
+  private final Recorder recorder;
+
+  /** Counts each response, from any thread. */
+  public interface Recorder {
+    void recordResponse(Request request, Response response, long latencyNanos);
+  }
 
   /** A response, and the view with which its request was sent. */
   public record Answer(Response response, View view) {}
@@ -34,6 +41,20 @@ public final class Session implements Load.Sender, AutoCloseable {
         testbed.setupDriver().equals(testbed.trafficDriver())
             ? trafficConnection
             : testbed.setupDriver().connect(site);
+    recorder = this::recordResponse;
+  }
+
+  private Session(Session shared, Recorder recorder) {
+    site = shared.site;
+    run = shared.run;
+    trafficConnection = shared.trafficConnection;
+    bulkConnection = shared.bulkConnection;
+    this.recorder = recorder;
+  }
+
+  /** Returns a view whose responses are checked, and go to {@code other} instead of the phase. */
+  public Session withRecorder(Recorder other) {
+    return new Session(this, other);
   }
 
   @Override
@@ -56,7 +77,7 @@ public final class Session implements Load.Sender, AutoCloseable {
         .send(request)
         .thenApply(
             response -> {
-              recordResponse(request, response, Clock.getNanos() - intendedNanos);
+              recorder.recordResponse(request, response, Clock.getNanos() - intendedNanos);
               for (int index = 0; index < writes.size(); index++) {
                 run.getOracle()
                     .endWrite(
@@ -91,22 +112,24 @@ public final class Session implements Load.Sender, AutoCloseable {
   }
 
   private void recordResponse(Request request, Response response, long latencyNanos) {
-    Phase phase = run.getPhase();
-    Response.Failure error = getError(request, response);
-    if (error != null) {
-      int failureCount = request instanceof Request.Bulk bulk ? bulk.operations().size() : 1;
-      Collections.nCopies(failureCount, error).forEach(run::reportError);
-    } else if (response instanceof Response.BulkResults bulk) {
-      for (Response.WriteResult result : bulk.results()) {
-        if (result instanceof Response.Failure failure) {
-          run.reportError(failure);
-        }
-      }
-      phase.recordSuccess(
-          OperationClass.BULK, bulk.results().size() - bulk.countFailures(), latencyNanos);
-    } else {
-      phase.recordSuccess(OperationClass.of(request), 1, latencyNanos);
+    List<Response.Failure> failures = listFailures(request, response);
+    failures.forEach(run::reportError);
+    if (response instanceof Response.BulkResults bulk) {
+      int successCount = bulk.results().size() - failures.size();
+      run.getPhase().recordSuccess(OperationClass.BULK, successCount, latencyNanos);
+    } else if (failures.isEmpty()) {
+      run.getPhase().recordSuccess(OperationClass.of(request), 1, latencyNanos);
     }
+  }
+
+  /** Returns one failure for each operation of {@code request} that has failed. */
+  public static List<Response.Failure> listFailures(Request request, Response response) {
+    if (response instanceof Response.BulkResults bulk) {
+      return ImmutableList.copyOf(Iterables.filter(bulk.results(), Response.Failure.class));
+    }
+    Response.Failure error = getError(request, response);
+    int operationCount = request instanceof Request.Bulk bulk ? bulk.operations().size() : 1;
+    return error == null ? List.of() : Collections.nCopies(operationCount, error);
   }
 
   private static Response.@Nullable Failure getError(Request request, Response response) {

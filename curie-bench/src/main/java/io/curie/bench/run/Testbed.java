@@ -24,6 +24,7 @@ public record Testbed(
     CpuMeter cpuMeter,
     CostMeter costMeter,
     MetricReader metrics,
+    NodeSampler nodeSampler,
     ReplicaVerifier verifier,
     @Nullable FaultInjector faultInjector,
     List<Path> dataDirectories) {
@@ -31,6 +32,14 @@ public record Testbed(
   public interface MetricReader {
     /** Returns the value of {@code series} on each node that reports it, by a stable name. */
     Map<String, Double> readSeries(String series);
+  }
+
+  /** The metrics of one node at {@code nanos}, by name and labels; none if it is down. */
+  public record NodeSample(int site, int node, long nanos, Map<String, Double> values) {}
+
+  /** Reads all metrics of all nodes, which are always in the same order. */
+  public interface NodeSampler {
+    List<NodeSample> sampleNodes();
   }
 
   /** Compares the records of all sites with each other, and each index with a full scan. */

@@ -51,6 +51,7 @@ final class VisibilityProbe {
     boolean isMeasured = true;
 
     long lastUnreachableNanos;
+    boolean isExcluded;
   }
 
   private final String table;
@@ -100,6 +101,15 @@ final class VisibilityProbe {
       for (Route route : routesOfSource) {
         route.pendingMarkers.forEach(marker -> recordDelay(route, marker));
         route.isMeasured |= route.shownNanos > route.lastUnreachableNanos;
+      }
+    }
+  }
+
+  /** Records only the delays to {@code site} from now on. */
+  synchronized void restrictTarget(int site) {
+    for (Route[] routesOfSource : routes) {
+      for (int target = 0; target < routesOfSource.length; target++) {
+        routesOfSource[target].isExcluded = target != site;
       }
     }
   }
@@ -187,7 +197,7 @@ final class VisibilityProbe {
   }
 
   private void recordDelay(Route route, Marker marker) {
-    if (measuresDelays && route.isMeasured) {
+    if (measuresDelays && route.isMeasured && !route.isExcluded) {
       phase.get().recordVisibilityDelay(Clock.getNanos() - marker.acknowledgedNanos());
     }
   }

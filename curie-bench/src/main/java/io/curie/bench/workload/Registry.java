@@ -63,6 +63,10 @@ public final class Registry {
   private static final String DISEASE_INDEX = "by_disease_status_onset";
 
   private static final String KEY_PREFIX = "case-";
+
+  /** The case with the most accesses, if the benchmark has several processes. */
+  public static final String HOTTEST_KEY = getKey(0);
+
   private static final int FIELD_COUNT = 24;
   private static final int SHORT_TEXT_LENGTH = 30;
   private static final int BYTES_WITHOUT_NOTES = 848;
@@ -157,8 +161,13 @@ public final class Registry {
   }
 
   /** Draws an operation of the mix. Its signature is that of a {@link Load.Source}. */
-  Request createRequest(int site, RandomGenerator random) {
+  public Request createRequest(int site, RandomGenerator random) {
     return createRequest(mix, hasUniformKeys, random);
+  }
+
+  /** Returns whether {@code request} finds the cases of a patient. */
+  public static boolean isLookup(Request request) {
+    return request instanceof Request.Query query && query.index().equals(PATIENT_INDEX);
   }
 
   /** Returns a source of the operations in {@code mixTerms}, which {@code --mix} describes. */

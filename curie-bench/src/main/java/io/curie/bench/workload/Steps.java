@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The phases that several workloads have in common. */
-final class Steps {
+public final class Steps {
   private static final int BULK_BYTES = 200_000;
   private static final int MAX_BULK_SIZE = 1000;
 
@@ -45,7 +45,7 @@ final class Steps {
   private Steps() {}
 
   /** Loads the registry's indexes and cases, unless an earlier run has. */
-  static Registry loadRegistry(Run run, WorkloadOptions options)
+  public static Registry loadRegistry(Run run, WorkloadOptions options)
       throws IOException, InterruptedException {
     var registry = new Registry(run.getTable(), run.getSeed(), options);
     if (options.reusesTable) {
@@ -250,7 +250,7 @@ final class Steps {
     return splitBytes;
   }
 
-  static void runVerification(Run run, WorkloadOptions options)
+  public static void runVerification(Run run, WorkloadOptions options)
       throws IOException, InterruptedException {
     if (!options.skipsFinalScan) {
       runVerification(run);

@@ -34,14 +34,14 @@ public final class WorkloadOptions {
   @Option(
       names = "--reuse-table",
       description =
-          "registry, heal: use the --table that an earlier run loaded with the same --records.")
+          "registry, heal, site: use the --table that an earlier run loaded with the same --records.")
   boolean reusesTable;
 
   @Option(
       names = "--checked-records",
       paramLabel = "N",
       description =
-          "registry, heal: check the answers about this many cases (default: all; 200000 with --reuse-table).")
+          "registry, heal, site: check the answers about this many cases (default: all; 200000 with --reuse-table).")
   @Nullable Integer checkedRecordCount;
 
   @Option(
@@ -56,7 +56,7 @@ public final class WorkloadOptions {
   @Option(
       names = "--skip-final-scan",
       description =
-          "registry, heal: check the answers during the run, but do not read all records after it.")
+          "registry, heal, site: check the answers during the run, but do not read all records after it.")
   boolean skipsFinalScan;
 
   @Option(
@@ -141,7 +141,8 @@ public final class WorkloadOptions {
   @Option(
       names = "--process-count",
       paramLabel = "N",
-      description = "registry, heal: share the load among N processes, started with one --table.")
+      description =
+          "registry, heal, site: share the load among N processes, started with one --table.")
   int processCount = 1;
 
   @Option(
@@ -150,8 +151,26 @@ public final class WorkloadOptions {
       description = "The number of this process, from 0 to N - 1.")
   int processIndex;
 
+  @Option(
+      names = "--remote-process-count",
+      paramLabel = "N",
+      description = "site: the last N processes write in the other sites (default: all do both).")
+  int remoteProcessCount;
+
+  @Option(
+      names = "--plan",
+      paramLabel = "PERCENT:SECONDS",
+      split = ",",
+      description =
+          "site: steps in percent of --rate. A step that is not held ends its ramp (default: 100 percent for --duration).")
+  List<String> plan = new ArrayList<>();
+
+  public List<String> getPlan() {
+    return plan.isEmpty() ? List.of("100:" + durationSeconds) : plan;
+  }
+
   public ProcessSlot getProcess() {
-    return new ProcessSlot(processIndex, processCount);
+    return new ProcessSlot(processIndex, processCount, remoteProcessCount);
   }
 
   /** Describes the options that must be equal in all processes of a benchmark. */
@@ -169,8 +188,8 @@ public final class WorkloadOptions {
             .formatted(rate, extraPhases, concurrency, findsRate, p99LimitMillis)
         + " split=%d changed-keys=%d writes-per-key=%d"
             .formatted(splitSeconds, changedKeyCount, writesPerKey)
-        + " stop-load="
-        + stopsLoadAtSplit;
+        + " stop-load=%b remote-process-count=%d plan=%s"
+            .formatted(stopsLoadAtSplit, remoteProcessCount, plan);
   }
 
   /** Returns the pacing of measured phases. */
@@ -235,6 +254,7 @@ public final class WorkloadOptions {
     }
     checkRange("--process-count", processCount, 1, Math.clamp(recordCount / 20, 1, 500));
     checkRange("--process-index", processIndex, 0, processCount - 1);
+    checkRange("--remote-process-count", remoteProcessCount, 0, processCount - 1);
     var _ = new Mix(mix);
   }
 

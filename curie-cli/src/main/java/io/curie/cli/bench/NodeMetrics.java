@@ -1,23 +1,27 @@
 package io.curie.cli.bench;
 
+import io.curie.bench.measure.Clock;
+import io.curie.bench.run.Testbed.NodeSample;
 import io.curie.cli.api.ClusterFile;
 import io.curie.support.HttpClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Reads the metrics of nodes on other machines. Skips a node that is down. */
 final class NodeMetrics {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private static final Pattern SAMPLE_PATTERN =
-      Pattern.compile("^(\\w+).* ([-+.\\dE]+)$", Pattern.MULTILINE);
+      Pattern.compile("^(\\w+)(.*) ([-+.\\dE]+)$", Pattern.MULTILINE);
 
   private final HttpClient client;
 
@@ -55,9 +59,33 @@ final class NodeMetrics {
           .results()
           .forEach(
               sample ->
-                  totals.merge(sample.group(1), Double.valueOf(sample.group(2)), Double::sum));
+                  totals.merge(sample.group(1), Double.valueOf(sample.group(3)), Double::sum));
     }
     return totals;
+  }
+
+  List<NodeSample> sampleNodes(List<ClusterFile.Site> sites) {
+    List<CompletableFuture<NodeSample>> samples = new ArrayList<>();
+    for (int index = 0; index < sites.size(); index++) {
+      int site = index;
+      for (ClusterFile.Node node : sites.get(site).nodes()) {
+        samples.add(
+            fetchMetrics(node.http())
+                .thenApply(
+                    text -> new NodeSample(site, node.id(), Clock.getNanos(), parseSeries(text))));
+      }
+    }
+    return samples.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static Map<String, Double> parseSeries(String text) {
+    return SAMPLE_PATTERN
+        .matcher(text)
+        .results()
+        .collect(
+            Collectors.toMap(
+                sample -> sample.group(1) + sample.group(2),
+                sample -> Double.valueOf(sample.group(3))));
   }
 
   private CompletableFuture<String> fetchMetrics(String url) {

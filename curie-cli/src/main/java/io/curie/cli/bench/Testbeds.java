@@ -62,6 +62,7 @@ public final class Testbeds {
             : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
         costOptions.createMeter(directory, metrics),
         series -> metrics.readSeries(listNodes(cluster), series),
+        () -> metrics.sampleNodes(cluster.sites()),
         table -> findDifferences(cluster, table, verificationMethod),
         faultInjector,
         isLocal

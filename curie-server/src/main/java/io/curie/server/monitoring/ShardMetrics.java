@@ -37,6 +37,7 @@ public final class ShardMetrics {
 
   private final PrometheusRegistry registry;
   private final StoreMetrics storeMetrics;
+  private final CpuMetrics cpuMetrics;
   private final Histogram iterationDurations;
   private final Histogram queueDelays;
   private final Histogram syncDurations;
@@ -45,6 +46,7 @@ public final class ShardMetrics {
   public ShardMetrics(PrometheusRegistry registry) {
     this.registry = registry;
     storeMetrics = new StoreMetrics(registry);
+    cpuMetrics = new CpuMetrics(registry);
     iterationDurations =
         addHistogram(
             "curie_shard_iteration_seconds", "Duration of a loop iteration, without its wait");
@@ -130,6 +132,7 @@ public final class ShardMetrics {
     loop.setObservers(
         createObserver(iterationDurations, shard), createObserver(queueDelays, shard));
     logDisk.setSyncObserver(createObserver(syncDurations, shard));
+    cpuMetrics.addCurrentThread(shard);
     storeMetrics.observeStore(shard, store, loop.getScheduler());
     Runnable sample = () -> statisticsByShard.put(shard, statistics.get());
     sample.run();
