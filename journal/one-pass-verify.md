@@ -12,6 +12,14 @@ Each shard read its records once for the hashes and once for each index. Each st
 - The gateway cancels its calls when the client's connection closes, and a shard checks that between steps.
 - Progress is a separate operation, `verify.progress`, which the command polls. Streaming it in the response would have changed the released API. It counts replicas and indexes, because a shard does not know its record count.
 
+## Results so far
+
+On 5 x 40 machines, the median node hashed for 50 s and the slowest for 165 s. A second comparison still waited for some machines when the cluster was stopped, and left no result, although nearly all replicas had been hashed.
+Now each shard keeps its finished hashes, and `verify.progress` summarizes them as the final response does. The command compares them between sites every 10 s, and names the nodes with the most work left.
+
+The gateway already held the finished shards' reports, but a poll may reach any other shard, and the slow shard's own finished replicas count too. A limit after which slow nodes are left out was rejected as a default, since their replicas would silently go unchecked.
+A released request has no room for an id, so a report carries its age, and one that is over 5 s older than the newest is left out. Partial results decide no exit code.
+
 ## Measured
 
 One node with 2 shards and 5.1 million records, on 4 cores that also ran other work, took 66 s: about 42,000 records/s for each shard's scan, and under 10 s for the postings.

@@ -105,6 +105,33 @@ final class BenchCommandTest extends TlsClusterFixture {
   }
 
   @Test
+  void runsASiteBesideOneThatOnlyWrites() throws IOException {
+    String options =
+        "--workload site --table site_run --records 300 --warmup 0 --rate 200 --plan 100:2"
+            + " --process-count 2 --remote-process-count 1";
+
+    List<JsonNode> phases =
+        Parallel.callWhileRunning(
+            () -> runBenchmark(options + " --process-index 0"),
+            () -> execute("bench " + options + " --process-index 1").assertSuccess());
+
+    assertThat(phases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("load", "site-100", "summary", "verify");
+    JsonNode step = phases.get(1);
+    assertThat(step.path("latency_ms").fieldNames())
+        .toIterable()
+        .contains("write", "read", "query", "lookup", "echo")
+        .doesNotContain("bulk");
+    assertThat(step.path("remote_writes_per_second").asLong()).isPositive();
+    assertThat(step.path("verdict").asText()).contains("held");
+    assertThat(step.path("nodes")).isNotEmpty();
+    assertThat(step.path("nodes").findValues("running_ratio"))
+        .anyMatch(each -> each.asDouble() > 0);
+    execute("bench --workload site --plan 100").assertFailure(2, "PERCENT:SECONDS");
+  }
+
+  @Test
   void healsTheChangesOfSeveralProcesses() throws IOException {
     String options =
         "--workload heal --table joint_heal --records 301 --warmup 0 --duration 1 --split 0"

@@ -360,7 +360,7 @@ public final class Server implements AutoCloseable {
   }
 
   /** Skips shutdown hooks: after a violated invariant or a failed fsync, nothing may be written. */
-  private static void halt(Throwable error) {
+  static void halt(Throwable error) {
     try {
       LOG.error("halting after a fatal error", error);
     } finally {

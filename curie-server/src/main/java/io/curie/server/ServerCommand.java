@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,6 +38,13 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Only check the settings in FILE, on any machine.")
   private boolean isCheckOnly;
 
+  @Option(
+      names = "--share-process",
+      paramLabel = "FILE",
+      hidden = true,
+      description = "For benchmarks: also run this node in the same JVM. Repeat it for others.")
+  private List<Path> otherConfigFiles = new ArrayList<>();
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new ServerCommand())
@@ -52,6 +60,9 @@ public final class ServerCommand implements Callable<Integer> {
     NodeConfig config = NodeConfig.read(configFile);
     if (isCheckOnly) {
       Server.checkSettings(config);
+    } else if (!otherConfigFiles.isEmpty()) {
+      SharedProcess.runNodes(
+          Stream.concat(Stream.of(configFile), otherConfigFiles.stream()).toList());
     } else {
       Server.run(config, salvageNames);
     }

@@ -98,6 +98,7 @@ record ReplicaServer(
       case ReplicaRequest.VerifyShard verify ->
           verifier.verifyShard(verify, call::isCancelled, call);
       case ReplicaRequest.ReadVerificationProgress _ -> call.accept(verifier.getProgress());
+      case ReplicaRequest.ReadVerificationState _ -> call.accept(verifier.getState());
       case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, call);
       case ReplicaRequest.ListBackupChanges list -> maintenance.listBackupChanges(list, call);
       case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, call);

@@ -56,6 +56,47 @@ final class VerificationTest {
   }
 
   @Test
+  void namesTheNodeThatItWaitsForAndKeepsTheResultsOfTheOthers() {
+    site.damagedReplicas.add(List.of(1, 4));
+    site.getRouter(0).submit(VERIFY, LocalCaller.NODE, responses::add);
+    site.runFor(Duration.ofSeconds(10));
+
+    Map<String, Value> progress = administer(READ_PROGRESS);
+
+    assertThat(responses).isEmpty();
+    assertThat(progress.get("unfinished_nodes").asList())
+        .map(node -> node.asMap().get("node"))
+        .containsExactly(Value.of(1));
+    site.runUntil(() -> !responses.isEmpty());
+    Map<String, Value> result = ((Response.Admin) responses.getFirst()).result().asMap();
+    assertThat(progress.get("partial_result").asMap())
+        .containsEntry("consistent", Value.from(true))
+        .containsEntry("partition_digests", result.get("partition_digests"));
+  }
+
+  @Test
+  void partialResultHasOnlyTheFinishedScansOfTheLatestVerification() {
+    administer(VERIFY);
+    site.runFor(Duration.ofSeconds(10));
+    site.stoppedNodes.add(2);
+    site.storeTaskDuration = Duration.ofSeconds(1);
+    site.getRouter(0).submit(VERIFY, LocalCaller.NODE, responses::add);
+    site.runFor(Duration.ofMillis(4500));
+    assertThat(administer(READ_PROGRESS)).containsEntry("silent_nodes", Value.from(List.of(2)));
+
+    site.stoppedNodes.clear();
+    site.runFor(Duration.ofSeconds(2));
+    Map<String, Value> progress = administer(READ_PROGRESS);
+
+    assertThat(progress).containsEntry("silent_nodes", Value.from(List.of()));
+    long remainingCount = progress.get("remaining_replica_count").asLong() / 2;
+    assertThat(progress.get("partial_result").asMap().get("partition_digests").asList())
+        .filteredOn(Value.NULL::equals)
+        .isNotEmpty()
+        .hasSize((int) remainingCount);
+  }
+
+  @Test
   void stopsWhenItsClientCloses() {
     site.storeTaskDuration = Duration.ofSeconds(1);
     site.getRouter(0).submit(VERIFY, LocalCaller.NODE.withClosedCheck(() -> true), responses::add);

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Reads the metrics of nodes on other machines. Skips a node that is down. */
 final class NodeMetrics {
@@ -33,18 +32,16 @@ final class NodeMetrics {
 
   /** Returns the value of {@code series}, a name with its labels, by the URL of each node. */
   Map<String, Double> readSeries(List<ClusterFile.Node> nodes, String series) {
-    String prefix = series + " ";
     Map<String, CompletableFuture<String>> metricsByUrl = new HashMap<>();
     nodes.forEach(node -> metricsByUrl.put(node.http(), fetchMetrics(node.http())));
     Map<String, Double> valuesByUrl = new HashMap<>();
     metricsByUrl.forEach(
-        (url, metrics) ->
-            metrics
-                .join()
-                .lines()
-                .filter(line -> line.startsWith(prefix))
-                .forEach(
-                    line -> valuesByUrl.put(url, Double.valueOf(line.substring(prefix.length())))));
+        (url, metrics) -> {
+          Double value = parseSeries(metrics.join()).get(series);
+          if (value != null) {
+            valuesByUrl.put(url, value);
+          }
+        });
     return valuesByUrl;
   }
 
@@ -79,13 +76,17 @@ final class NodeMetrics {
   }
 
   private static Map<String, Double> parseSeries(String text) {
-    return SAMPLE_PATTERN
+    Map<String, Double> values = new HashMap<>();
+    SAMPLE_PATTERN
         .matcher(text)
         .results()
-        .collect(
-            Collectors.toMap(
-                sample -> sample.group(1) + sample.group(2),
-                sample -> Double.valueOf(sample.group(3))));
+        .forEach(
+            sample ->
+                values.put(sample.group(1) + sample.group(2), Double.valueOf(sample.group(3))));
+    // The nodes of a shared process each get an equal part of its time.
+    double nodeCount = values.getOrDefault("curie_process_nodes", 1.0);
+    values.computeIfPresent("process_cpu_seconds_total", (_, seconds) -> seconds / nodeCount);
+    return values;
   }
 
   private CompletableFuture<String> fetchMetrics(String url) {

@@ -9,6 +9,7 @@ import io.curie.bench.run.Testbed;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.verify.Difference;
+import io.curie.cli.verify.ProgressPoller;
 import io.curie.cli.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,7 +64,7 @@ public final class Testbeds {
         costOptions.createMeter(directory, metrics),
         series -> metrics.readSeries(listNodes(cluster), series),
         () -> metrics.sampleNodes(cluster.sites()),
-        table -> findDifferences(cluster, table, verificationMethod),
+        table -> findDifferences(cluster, table, verificationMethod, output),
         faultInjector,
         isLocal
             ? listNodes(cluster).stream()
@@ -88,9 +89,12 @@ public final class Testbeds {
   }
 
   private static List<String> findDifferences(
-      ClusterFile cluster, String table, Verifier.Method method) throws IOException {
-    return new Verifier(
-            Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT), List.of(table), method)
-        .verifyOnce().differences().stream().map(Difference::toString).toList();
+      ClusterFile cluster, String table, Verifier.Method method, Consumer<String> output)
+      throws IOException {
+    List<Verifier.Site> sites = Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT);
+    try (var _ = new ProgressPoller(sites, output)) {
+      return new Verifier(sites, List.of(table), method)
+          .verifyOnce().differences().stream().map(Difference::toString).toList();
+    }
   }
 }

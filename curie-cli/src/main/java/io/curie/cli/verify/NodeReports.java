@@ -213,6 +213,29 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
     }
   }
 
+  /** Says in how many partitions the sites' hashes of all tables are equal, and in how many not. */
+  String describeAgreement() {
+    List<JsonNode> results = List.copyOf(resultsBySite.values());
+    int partitionCount = results.getFirst().path("partition_digests").size();
+    int equalCount = 0;
+    int differingCount = 0;
+    for (int index = 0; index < partitionCount; index++) {
+      int partition = index;
+      List<JsonNode> digests =
+          results.stream()
+              .map(result -> result.path("partition_digests").path(partition))
+              .filter(JsonNode::isObject)
+              .toList();
+      if (digests.stream().distinct().count() > 1) {
+        differingCount++;
+      } else if (digests.size() == results.size()) {
+        equalCount++;
+      }
+    }
+    return "%d of %d partitions have equal hashes in %d sites, and %d differ"
+        .formatted(equalCount, partitionCount, results.size(), differingCount);
+  }
+
   private JsonNode getResult(Site site) {
     return Objects.requireNonNull(resultsBySite.get(site));
   }

@@ -202,6 +202,33 @@ final class VerifierTest {
     assertThat(report.differences()).singleElement().asString().contains("other tokens");
   }
 
+  @Test
+  void progressNamesTheSlowNodesAndTheResultsSoFar() throws IOException {
+    replicaReport =
+        """
+        {"partial_result": {"partition_digests": [{"cases": 1}, {"cases": 2}, {"cases": 3}]}}""";
+    Verifier.Site finished = startSite("", "", 0);
+    replicaReport =
+        """
+        {"remaining_replica_count": 4, "remaining_index_count": 3, "silent_nodes": [9],
+         "unfinished_nodes": [{"node": 2, "remaining_index_count": 1},
+                              {"node": 5, "remaining_replica_count": 4, "remaining_index_count": 2}],
+         "partial_result": {"partition_digests": [{"cases": 1}, {"cases": 7}, null],
+                            "diverged_partitions": [1], "unverified_partitions": [2]}}""";
+    List<String> lines = new ArrayList<>();
+
+    try (var poller = new ProgressPoller(List.of(finished, startSite("", "", 0)), lines::add)) {
+      poller.reportProgress();
+    }
+
+    assertThat(lines)
+        .startsWith(
+            "site2: 4 replicas and 3 shard indexes remain to be checked, on node 5 (6), node 2 (1);"
+                + " no answer from nodes [9]",
+            "So far: the replicas of partition 1 differ in site2",
+            "So far: 1 of 3 partitions have equal hashes in 2 sites, and 1 differ");
+  }
+
   private Verifier.Site startSite(String records, String postings, int countError)
       throws IOException {
     String report = replicaReport;
@@ -235,7 +262,7 @@ final class VerifierTest {
       int countError)
       throws IOException {
     return switch (exchange.getRequestURI().getPath().replaceAll(".*/", "")) {
-      case "verify", "credential.list" -> Json.parse(report);
+      case "verify", "verify.progress", "credential.list" -> Json.parse(report);
       case "tables" -> Map.of("tables", List.of(table));
       case "indexes" ->
           Map.of("indexes", List.of(Map.of("name", "i", "fields", List.of("status"))));

@@ -7,6 +7,9 @@ import io.curie.protocol.Limits;
  * heapBytes}. Socket buffers are in direct memory, whose default limit equals the heap.
  */
 public record MemoryBudget(long heapBytes) {
+  /** The system property with the number of nodes that share the heap, as in a benchmark. */
+  public static final String NODE_COUNT_PROPERTY = "curie.process.nodeCount";
+
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
 
@@ -18,9 +21,13 @@ public record MemoryBudget(long heapBytes) {
    */
   private static final long SMALL_BYTES = 16 * KIB;
 
-  /** Returns the budget of one of this process's {@code shardCount} shards. */
+  /** Returns the budget of one of a node's {@code shardCount} shards. */
   public static MemoryBudget forShard(int shardCount) {
-    return new MemoryBudget(Runtime.getRuntime().maxMemory() / shardCount);
+    return new MemoryBudget(Runtime.getRuntime().maxMemory() / getProcessNodeCount() / shardCount);
+  }
+
+  public static int getProcessNodeCount() {
+    return Integer.getInteger(NODE_COUNT_PROPERTY, 1);
   }
 
   /** A small heap needs most of its space for the uses that have a minimum. */

@@ -1,7 +1,9 @@
 package io.curie.server.monitoring;
 
 import com.google.common.base.Splitter;
+import io.curie.runtime.memory.MemoryBudget;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.BufferedReader;
@@ -42,6 +44,13 @@ final class CpuMetrics {
         .labelNames("mode")
         .callback(CpuMetrics::reportMachineTimes)
         .register(registry);
+    if (MemoryBudget.getProcessNodeCount() > 1) {
+      GaugeWithCallback.builder()
+          .name("curie_process_nodes")
+          .help("Nodes that share this process, and so report the same process metrics")
+          .callback(gauge -> gauge.call(MemoryBudget.getProcessNodeCount()))
+          .register(registry);
+    }
   }
 
   /** Starts to observe the calling thread as {@code shard}. */

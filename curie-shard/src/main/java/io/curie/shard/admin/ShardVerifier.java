@@ -46,6 +46,14 @@ public final class ShardVerifier {
   private final CatalogCache catalogs;
   private @Nullable Verification running;
 
+  /** The result of the last verification, which a slower shard's gateway may still wait for. */
+  private @Nullable VerificationReport lastReport;
+
+  private long requestedAtNanos;
+
+  /** The replicas of the request that waits for them to become readable. */
+  private int waitingReplicaCount;
+
   public ShardVerifier(
       Environment environment,
       WorkScheduler work,
@@ -66,6 +74,11 @@ public final class ShardVerifier {
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
     long deadlineNanos = environment.clock().getMonotonicNanos() + READABLE_TIMEOUT.toNanos();
+    if (running == null) {
+      requestedAtNanos = environment.clock().getMonotonicNanos();
+      lastReport = null;
+      waitingReplicaCount = request.partitions().cardinality();
+    }
     startAttempt(request, deadlineNanos, isCancelled, callback);
   }
 
@@ -78,6 +91,7 @@ public final class ShardVerifier {
         request.partitions(),
         refusal -> {
           if (isCancelled.getAsBoolean()) {
+            waitingReplicaCount = 0;
             callback.accept(new ReplicaReply.Failed(CallClient.CANCELLED));
             return;
           }
@@ -94,6 +108,7 @@ public final class ShardVerifier {
                   RETRY_DELAY, () -> startAttempt(next, deadlineNanos, isCancelled, callback));
         },
         replicas -> {
+          waitingReplicaCount = 0;
           if (running == null) {
             running = new Verification(request, replicas);
             running.runTasks(isCancelled, callback);
@@ -104,7 +119,18 @@ public final class ShardVerifier {
   }
 
   public ReplicaReply.VerificationProgress getProgress() {
-    return running == null ? new ReplicaReply.VerificationProgress(0, 0) : running.getProgress();
+    return running == null
+        ? new ReplicaReply.VerificationProgress(waitingReplicaCount, 0)
+        : running.getProgress();
+  }
+
+  public ReplicaReply.VerificationState getState() {
+    ReplicaReply.VerificationProgress progress = getProgress();
+    return new ReplicaReply.VerificationState(
+        progress.replicaCount(),
+        progress.indexCount(),
+        running == null ? lastReport : running.createReport(),
+        Duration.ofNanos(environment.clock().getMonotonicNanos() - requestedAtNanos).toMillis());
   }
 
   /** The check of one index, and the checksum of the records that have been scanned for it. */
@@ -168,8 +194,8 @@ public final class ShardVerifier {
         snapshot.close();
         checkedIndexes.forEach(index -> index.check.close());
         running = null;
-        callback.accept(
-            isComplete ? createReport() : new ReplicaReply.Failed(CallClient.CANCELLED));
+        lastReport = createReport();
+        callback.accept(isComplete ? lastReport : new ReplicaReply.Failed(CallClient.CANCELLED));
         return;
       }
       work.<Boolean>submitOffThread(
@@ -196,10 +222,12 @@ public final class ShardVerifier {
           scans.size() - scannedCount, checkedIndexes.size() - (finishedTaskCount - scannedCount));
     }
 
+    /** Covers the finished tasks, which no other thread changes. */
     VerificationReport createReport() {
       return new VerificationReport(
-          scans.stream().map(ReplicaScan::getDigest).toList(),
+          scans.stream().limit(finishedTaskCount).map(ReplicaScan::getDigest).toList(),
           checkedIndexes.stream()
+              .limit(Math.max(0, finishedTaskCount - scans.size()))
               .filter(index -> !index.check.isConsistent())
               .map(index -> new IndexMismatch(index.definition, index.check.getMismatchedKeys()))
               .toList(),

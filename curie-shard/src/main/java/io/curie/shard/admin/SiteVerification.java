@@ -6,12 +6,15 @@ import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaReply.VerificationProgress;
+import io.curie.shard.rpc.ReplicaReply.VerificationState;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.VerificationReport;
@@ -19,14 +22,15 @@ import io.curie.shard.rpc.VerificationReport.IndexMismatch;
 import io.curie.shard.rpc.VerificationReport.ReplicaDigest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +39,11 @@ import java.util.function.Consumer;
 public final class SiteVerification {
   private static final Duration TIMEOUT = Duration.ofHours(12);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The shards of one verification report ages that differ by less than this. */
+  private static final Duration MAX_START_SPREAD = Duration.ofSeconds(5);
+
+  private static final VerificationProgress NO_REMAINDER = new VerificationProgress(0, 0);
 
   /** History that expires within this time is not compared, since the sites' clocks differ. */
   private static final Duration EXPIRY_MARGIN = Duration.ofHours(1);
@@ -52,22 +61,82 @@ public final class SiteVerification {
     }
     arguments.checkNames();
     siteClient.broadcast(
-        _ -> new ReplicaRequest.ReadVerificationProgress(),
+        shard ->
+            siteClient.environment().canSend(shard, FormatVersion.V6)
+                ? new ReplicaRequest.ReadVerificationState()
+                : new ReplicaRequest.ReadVerificationProgress(),
         PROGRESS_TIMEOUT,
-        replies -> callback.accept(new Response.Admin(sumProgress(replies.values()))));
+        replies -> callback.accept(new Response.Admin(describeProgress(siteClient, replies))));
   }
 
-  private static Value sumProgress(Collection<ReplicaReply> replies) {
-    long replicaCount = 0;
-    long indexCount = 0;
-    for (ReplicaReply reply : replies) {
-      if (reply instanceof ReplicaReply.VerificationProgress progress) {
-        replicaCount += progress.replicaCount();
-        indexCount += progress.indexCount();
+  private static Value describeProgress(SiteClient siteClient, Map<Address, ReplicaReply> replies) {
+    Map<Integer, VerificationProgress> remaindersByNode = new TreeMap<>();
+    Set<Integer> silentNodes = new TreeSet<>();
+    replies.forEach(
+        (shard, reply) -> {
+          VerificationProgress progress =
+              switch (reply) {
+                case VerificationProgress counts -> counts;
+                case VerificationState state ->
+                    new VerificationProgress(state.replicaCount(), state.indexCount());
+                default -> null;
+              };
+          if (progress == null) {
+            silentNodes.add(shard.node());
+          } else if (!progress.equals(NO_REMAINDER)) {
+            remaindersByNode.merge(shard.node(), progress, SiteVerification::addProgress);
+          }
+        });
+    Map<String, Object> members =
+        describeCounts(
+            remaindersByNode.values().stream().reduce(NO_REMAINDER, SiteVerification::addProgress));
+    List<Object> unfinishedNodes = new ArrayList<>();
+    remaindersByNode.forEach(
+        (node, progress) -> {
+          Map<String, Object> counts = describeCounts(progress);
+          counts.put("node", node);
+          unfinishedNodes.add(counts);
+        });
+    members.put("unfinished_nodes", unfinishedNodes);
+    members.put("silent_nodes", List.copyOf(silentNodes));
+    Map<Address, ReplicaReply> reports = selectLatestReports(replies);
+    if (!reports.isEmpty()) {
+      members.put("partial_result", summarize(siteClient, reports));
+    }
+    return Value.from(members);
+  }
+
+  private static VerificationProgress addProgress(
+      VerificationProgress first, VerificationProgress second) {
+    return new VerificationProgress(
+        first.replicaCount() + second.replicaCount(), first.indexCount() + second.indexCount());
+  }
+
+  private static Map<String, Object> describeCounts(VerificationProgress progress) {
+    return new TreeMap<>(
+        Map.of(
+            "remaining_replica_count", progress.replicaCount(),
+            "remaining_index_count", progress.indexCount()));
+  }
+
+  /** Leaves out the report of a shard that has missed the latest verification. */
+  private static Map<Address, ReplicaReply> selectLatestReports(
+      Map<Address, ReplicaReply> replies) {
+    long minAgeMillis = Long.MAX_VALUE;
+    for (ReplicaReply reply : replies.values()) {
+      if (reply instanceof VerificationState state && state.report() != null) {
+        minAgeMillis = Math.min(minAgeMillis, state.ageMillis());
       }
     }
-    return Value.from(
-        Map.of("remaining_replica_count", replicaCount, "remaining_index_count", indexCount));
+    Map<Address, ReplicaReply> reports = new LinkedHashMap<>();
+    for (Map.Entry<Address, ReplicaReply> reply : replies.entrySet()) {
+      if (reply.getValue() instanceof VerificationState state
+          && state.report() != null
+          && state.ageMillis() - minAgeMillis <= MAX_START_SPREAD.toMillis()) {
+        reports.put(reply.getKey(), state.report());
+      }
+    }
+    return reports;
   }
 
   private static void start(

@@ -81,6 +81,7 @@ public record ReadDemands(ReplyLimits limits) {
           ReplicaRequest.SyncCatalog _,
           ReplicaRequest.ReadCatalogCopy _,
           ReplicaRequest.ReadVerificationProgress _,
+          ReplicaRequest.ReadVerificationState _,
           ReplicaRequest.StopReplicas _,
           ReplicaRequest.ResolveStoppedBatches _ ->
           Demand.NONE;

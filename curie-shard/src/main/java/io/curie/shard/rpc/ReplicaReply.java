@@ -13,6 +13,7 @@ import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Biased;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Since;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FormatVersion;
@@ -362,6 +363,18 @@ public interface ReplicaReply {
   /** What the running verification of a shard has still to check. */
   @Tag(60)
   record VerificationProgress(int replicaCount, int indexCount) implements ReplicaReply {}
+
+  /**
+   * How far the running or the last verification of a shard has come.
+   *
+   * @param report what it has found so far; null if none has started
+   * @param ageMillis the time since it was requested
+   */
+  @Tag(170)
+  @Since(FormatVersion.V6)
+  record VerificationState(
+      int replicaCount, int indexCount, @Nullable VerificationReport report, long ageMillis)
+      implements ReplicaReply {}
 
   /** The upload continues at {@code nextOffset}, which is its length once the chunk is staged. */
   @Tag(27)

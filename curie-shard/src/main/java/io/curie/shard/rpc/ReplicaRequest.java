@@ -21,6 +21,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Since;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FeedOptions;
 import io.curie.protocol.FieldPath;
@@ -337,6 +338,11 @@ public sealed interface ReplicaRequest {
   /** Asks for a {@link ReplicaReply.VerificationProgress}. */
   @Tag(60)
   record ReadVerificationProgress() implements ReplicaRequest {}
+
+  /** Asks for a {@link ReplicaReply.VerificationState}. */
+  @Tag(170)
+  @Since(FormatVersion.V6)
+  record ReadVerificationState() implements ReplicaRequest {}
 
   /**
    * Reads the system table; {@link ReplicaReply.Definitions}.

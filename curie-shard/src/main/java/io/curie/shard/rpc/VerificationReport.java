@@ -2,11 +2,13 @@ package io.curie.shard.rpc;
 
 import io.curie.crdt.RecordKey;
 import io.curie.partition.scrub.TableDigest;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.records.IndexDefinition;
 import java.util.List;
 
 /** What one shard found when it checked its replicas. */
+@Encoded
 @Tag(15)
 public record VerificationReport(
     List<ReplicaDigest> digests,
