@@ -101,6 +101,7 @@ final class RandomRecords {
       case "String" -> "t" + random.nextInt(2);
       case "byte[]" -> Long.toString(random.nextLong()).getBytes(UTF_8);
       case "int[]" -> random.ints(2, -1, 3).toArray();
+      case "int[][]" -> new int[random.nextBoolean() ? 0 : 2][1];
       case "BitSet" -> BitSet.valueOf(new long[] {random.nextLong()});
       case "NumberSummary" ->
           NumberSummary.ofTerm(new byte[] {7, -128, 1, 13, 0}, 0, random.nextInt(3));

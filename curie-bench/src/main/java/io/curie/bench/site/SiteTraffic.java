@@ -88,9 +88,7 @@ final class SiteTraffic implements AutoCloseable {
   /** Bulks cost the generators and the writing sites less, and replicate like single writes. */
   private void startRemoteWrites(Registry registry, int nodeCount) {
     int maxSize = Math.min(MAX_BULK_SIZE, BULK_WRITES_PER_NODE * nodeCount);
-    remote.bulkSize =
-        Math.clamp(
-            (long) (remote.rate / MIN_BULKS_PER_SECOND), 1, Integer.getInteger("bulk", maxSize));
+    remote.bulkSize = Math.clamp((long) (remote.rate / MIN_BULKS_PER_SECOND), 1, maxSize);
     Load.Source writes = registry.createSource(List.of("write"));
     Load.Source bulks =
         (site, generator) ->
