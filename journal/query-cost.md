@@ -49,3 +49,11 @@ A tenth of Cassandra's figure is 30 µs, but that is from another machine. A cac
 ## Pages
 
 Their profile is flat, so nothing else was changed. With pages alone, the index is 22% of 58 µs, socket flushes 12% and the audit log 8%. In the mix on 5 x 3 nodes, all query code is 7% of the CPU time.
+
+## Pages of a long `in` list
+
+Each page of a list of 10,000 ids encoded that list eight times, and ran HMAC over its 150 KB seven times, for the two scopes of its cursor. The operands now keep their encoding, a cursor is unwrapped once,
+and `Tokens` weakly keeps the MAC's state after a long scope. A digest of the list in the scope would be simpler, but nodes of 0.3.1 could not check such a cursor during an upgrade.
+
+On three nodes with only the first JIT compiler, 200 pages took 13 to 22 s of CPU, then 6.1 s without the repeated encodings, and 4.0 s with the cached state. The same ids in lists of 50 took 0.5 to 1.3 s.
+With both compilers it is 4.5 s against 1.8, compilation included. These are single runs on a busy machine. What remains grows with the list, because each request carries it: parsing, one encoding, and the ranges of the replica.

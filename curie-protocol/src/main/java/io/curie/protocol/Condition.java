@@ -48,11 +48,11 @@ public sealed interface Condition {
 
   /** Matches any of {@code values}, which may be empty, unsorted and have duplicates. */
   @Tag(3)
-  record In(List<Value> values) implements Condition {
+  record In(@Encoded.With(OperandList.class) List<Value> values) implements Condition {
 
     public In {
       Limits.checkItemCount("value count of in", values.size());
-      values = List.copyOf(values);
+      values = OperandList.copyOf(values);
       values.forEach(Condition::checkScalar);
     }
   }

@@ -173,6 +173,10 @@ final class QueryBundleTest {
     byte[] context = site.get("case7").record().context();
     site.update("case7", Update.builder().set(FIELD, "first").context(context));
     site.update("case7", Update.builder().set(FIELD, "second").context(context));
+    // New filters lack the value that was displayed at first.
+    rebuildIndexes();
+    site.runFor(Duration.ofMillis(100));
+    buildFilters();
 
     assertThat(findKeys("first")).isEmpty();
     Where where = Where.equal(FIELD, "first").includeConflicts();
@@ -209,16 +213,13 @@ final class QueryBundleTest {
 
   @Test
   void lookupMissesNothingWhateverHappensToTheReplicas() {
-    var definition = new IndexDefinition(TABLE, INDEX, List.of(FieldPath.of(FIELD)));
     List<Runnable> events =
         List.of(
             () -> site.lossProbability = 0.02,
             () -> site.lossProbability = 0,
             () -> site.stoppedNodes.add(site.pickLiveNode()),
             site.stoppedNodes::clear,
-            () ->
-                IntStream.range(0, NODE_COUNT)
-                    .forEach(node -> site.getRouter(node).rebuildIndex(definition)),
+            this::rebuildIndexes,
             () -> {});
     int patient = PATIENT_COUNT;
     for (Runnable event : events) {
@@ -391,6 +392,11 @@ final class QueryBundleTest {
 
     assertThat(((ReplicaReply.Route) replies.getFirst()).partitions()).isEqualTo(partitions);
     assertThat(replies.getLast()).isEqualTo(new ReplicaReply.Unreadable(partitions));
+  }
+
+  private void rebuildIndexes() {
+    var definition = new IndexDefinition(TABLE, INDEX, List.of(FieldPath.of(FIELD)));
+    IntStream.range(0, NODE_COUNT).forEach(node -> site.getRouter(node).rebuildIndex(definition));
   }
 
   private void buildFilters() {

@@ -57,8 +57,10 @@ final class RegistryLoad {
     HTTP,
     /** Each client's wall clock is wrong by up to 30 ms. */
     WRONG_CLOCKS,
-    /** Reads have a token that is limited to four of the five states. */
+    /** Queries and counts have a token for four of the five states, which only counts name. */
     RESTRICTED,
+    /** Likewise, but counts do not name them either, and so read every record. */
+    RESTRICTED_COUNTS,
     /** Lookups return their records. */
     LOOKUP_FIELDS,
     /** The pages of a postcode are ordered by state. */
@@ -75,13 +77,13 @@ final class RegistryLoad {
     GROUPED_COUNTS
   }
 
+  private static final List<Integer> PERMITTED_STATES = List.of(0, 1, 2, 3);
   private static final Caller RESTRICTED_CALLER =
       LocalCaller.NODE.withRestriction(
           new Restriction(
               List.of(
                   new Restriction.Limit(
-                      FieldPath.of("state"),
-                      IntStream.range(0, 4).<Value>mapToObj(Value::of).toList())),
+                      FieldPath.of("state"), PERMITTED_STATES.stream().map(Value::from).toList())),
               List.of()));
 
   private final SimulatedCluster cluster;
@@ -123,6 +125,8 @@ final class RegistryLoad {
 
   /** Starts new clients of the kind {@code newVariant}. */
   void setVariant(Variant newVariant) {
+    cluster.awaitResponses();
+    laterPages.clear();
     variant = newVariant;
     topologies.set(0, (Topology) cluster.call(0, new Request.GetTopology()));
     rotations.clear();
@@ -232,14 +236,19 @@ final class RegistryLoad {
   }
 
   private Request createCount(long postcode) {
-    return variant == Variant.GROUPED_COUNTS
-        ? new Request.Count(
-            TABLE,
-            POSTCODE_INDEX,
-            Where.ALL.andRange("postcode", postcode, postcode + random.nextInt(2, 50)),
-            FieldPath.of("postcode"))
-        : new Request.Count(
-            TABLE, POSTCODE_INDEX, Where.equal("postcode", postcode), FieldPath.of("state"));
+    Where where = Where.equal("postcode", postcode);
+    return switch (variant) {
+      case GROUPED_COUNTS ->
+          new Request.Count(
+              TABLE,
+              POSTCODE_INDEX,
+              Where.ALL.andRange("postcode", postcode, postcode + random.nextInt(2, 50)),
+              FieldPath.of("postcode"));
+      case RESTRICTED ->
+          new Request.Count(
+              TABLE, POSTCODE_INDEX, where.andIn("state", PERMITTED_STATES), FieldPath.of("state"));
+      default -> new Request.Count(TABLE, POSTCODE_INDEX, where, FieldPath.of("state"));
+    };
   }
 
   private SimulatedNode selectGateway() {
@@ -318,7 +327,8 @@ final class RegistryLoad {
     cluster.submit(
         node,
         request,
-        variant == Variant.RESTRICTED && operation != Operation.WRITE
+        (variant == Variant.RESTRICTED || variant == Variant.RESTRICTED_COUNTS)
+                && !(request instanceof Request.RecordRequest)
             ? RESTRICTED_CALLER
             : LocalCaller.NODE,
         response -> {

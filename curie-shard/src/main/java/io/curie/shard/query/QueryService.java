@@ -30,6 +30,7 @@ import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.shard.rpc.SnapshotRef;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -78,16 +79,14 @@ public final class QueryService {
       Request.Query request,
       RequestContext context,
       Consumer<Response> callback) {
-    byte[] token = request.cursor();
-    if (token != null
-        && context.getCursorTokens().findPayload(getQueryScope(index, request, context), token)
-            != null
-        && !hasCursorOf(index, request, context)) {
+    byte[] cursor = unwrapCursor(index, request, context);
+    boolean isWrapped = !Arrays.equals(cursor, request.cursor());
+    if (isWrapped && !isCursorOf(index, request, context, Objects.requireNonNull(cursor))) {
       throw INDEX_REPLACED.toException();
     }
     request.where().resolve(index.fields());
     bundler.recordQuery();
-    readMatches(index, request, selectBound(context), context, callback);
+    readMatches(index, request, cursor, selectBound(context), context, callback);
   }
 
   /** Returns the turns in which clients should send their queries. */
@@ -97,13 +96,14 @@ public final class QueryService {
 
   /** Returns whether the cursor of {@code request} came from a query of {@code index}. */
   boolean hasCursorOf(IndexDefinition index, Request.Query request, RequestContext context) {
+    return isCursorOf(
+        index, request, context, Objects.requireNonNull(unwrapCursor(index, request, context)));
+  }
+
+  private boolean isCursorOf(
+      IndexDefinition index, Request.Query request, RequestContext context, byte[] unwrapped) {
     var source = new PageSource.Matches(index, request.where(), getHitOrder(request));
-    return context
-            .getCursorTokens()
-            .findPayload(
-                getScope(context, source),
-                Objects.requireNonNull(unwrapCursor(index, request, context)))
-        != null;
+    return context.getCursorTokens().findPayload(getScope(context, source), unwrapped) != null;
   }
 
   /**
@@ -150,6 +150,7 @@ public final class QueryService {
   private void readMatches(
       IndexDefinition index,
       Request.Query request,
+      byte @Nullable [] unwrappedCursor,
       Bound bound,
       RequestContext context,
       Consumer<Response> callback) {
@@ -170,7 +171,7 @@ public final class QueryService {
             request.omitsContext(),
             bound.minEpoch(),
             fanOut),
-        unwrapCursor(index, request, context),
+        unwrappedCursor,
         context.getSiteClient().getAllPartitions(),
         context,
         callback,

@@ -8,10 +8,13 @@ import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import java.lang.ref.WeakReference;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -39,6 +42,15 @@ public final class Tokens {
 
   private static final int VERSION_CACHE_SIZE = 1024;
 
+  /** The scope of a query has its conditions, which a long {@code in} list makes this large. */
+  private static final int MIN_CACHED_SCOPE_BYTES = 4096;
+
+  /** A query's cursor has two scopes. */
+  private static final int CACHED_SCOPE_COUNT = 4;
+
+  /** {@code state} has consumed {@code scope}, and is only ever cloned. */
+  private record CachedScope(byte[] scope, Mac state) {}
+
   private record CachedVersion(Version version, byte[] token) {}
 
   private final Mac mac;
@@ -47,6 +59,9 @@ public final class Tokens {
 
   /** Direct-mapped by partition. All reads between two writes share a version. */
   private final @Nullable CachedVersion[] versionCache;
+
+  /** Weak, because a scope can have megabytes, and only consecutive pages share it. */
+  private final Deque<WeakReference<CachedScope>> cachedScopes = new ArrayDeque<>(0);
 
   public Tokens(byte[] clusterSecret) {
     this(clusterSecret, null);
@@ -184,9 +199,38 @@ public final class Tokens {
 
   /** Returns the MAC of the first {@code length} of {@code bytes}. */
   public byte[] computeMac(byte[] scope, byte[] bytes, int length) {
-    mac.update(new ByteWriter(Integer.BYTES).writeInt(scope.length).array());
-    mac.update(scope);
-    mac.update(bytes, 0, length);
-    return Arrays.copyOf(mac.doFinal(), MAC_BYTES);
+    Mac state = scope.length < MIN_CACHED_SCOPE_BYTES ? addScope(mac, scope) : restoreState(scope);
+    state.update(bytes, 0, length);
+    return Arrays.copyOf(state.doFinal(), MAC_BYTES);
+  }
+
+  private static Mac addScope(Mac state, byte[] scope) {
+    state.update(new ByteWriter(Integer.BYTES).writeInt(scope.length).array());
+    state.update(scope);
+    return state;
+  }
+
+  /** Returns a new MAC that has consumed {@code scope}. */
+  private Mac restoreState(byte[] scope) {
+    for (WeakReference<CachedScope> reference : cachedScopes) {
+      CachedScope cached = reference.get();
+      if (cached != null && Arrays.equals(cached.scope(), scope)) {
+        return cloneMac(cached.state());
+      }
+    }
+    if (cachedScopes.size() == CACHED_SCOPE_COUNT) {
+      cachedScopes.removeLast();
+    }
+    Mac state = addScope(cloneMac(mac), scope);
+    cachedScopes.addFirst(new WeakReference<>(new CachedScope(scope.clone(), state)));
+    return cloneMac(state);
+  }
+
+  private static Mac cloneMac(Mac state) {
+    try {
+      return (Mac) state.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("cannot clone " + ALGORITHM, e);
+    }
   }
 }

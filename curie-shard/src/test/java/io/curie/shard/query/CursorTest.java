@@ -2,6 +2,7 @@ package io.curie.shard.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.IndexHit;
@@ -22,6 +23,23 @@ final class CursorTest {
   @Test
   void damagedPayloadFailsOnlyWithDeclaredExceptions() {
     DecoderFuzzer.fuzz(writer -> PageCursorCodec.encode(cursor, writer), PageCursorCodec::decode);
+  }
+
+  /** The state after a long scope is cached, which must change no MAC. */
+  @Test
+  void macOfALongScopeIsThatOfItsBytes() {
+    byte[] secret = new byte[32];
+    var tokens = new Tokens(secret);
+    for (int round = 0; round < 20; round++) {
+      byte[] scope = new byte[100_000];
+      scope[scope.length - 1] = (byte) (round / 2 % 6);
+      byte[] payload = {(byte) round};
+      byte[] input =
+          new ByteWriter().writeInt(scope.length).writeRaw(scope).writeRaw(payload).toByteArray();
+
+      assertThat(Hashing.hmacSha256(secret).hashBytes(input).asBytes())
+          .startsWith(tokens.computeMac(scope, payload, payload.length));
+    }
   }
 
   @Test
