@@ -13,6 +13,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included |
 | | [record-encoding](record-encoding.md) | A record is its encoded bytes |
 | | [concurrent-objects](concurrent-objects.md) | Concurrent objects and mixed types are conflicts, and are never blended |
+| | [retractions](retractions.md) | One display rule for a timed `null`, which writes keep true |
 | | [safe-writes](safe-writes.md) | Writes that need a context, forms and discards |
 | | [tombstones](tombstones.md) | Every delete leaves a tombstone, which is pruned with the record's floors |
 | | [regional-survivors](regional-survivors.md) | A restricted edit records its access, for the case of a concurrent delete |

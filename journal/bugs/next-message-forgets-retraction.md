@@ -14,3 +14,5 @@ A second independent tester found that an edit with an earlier time than the `nu
 The repair is partial. The final discard displays the retracted values again, as before the first fix, so 38 of the tester's 300 random records with backdated and future times still differ from its model, against 60 before. The edit would have to remove the hidden values that its context has read, which was not attempted. `backdatedEditDisplaysNoRetractedValueAgain` is expected to fail.
 
 A third independent tester showed two more regressions against ad1fefd7, both with a backdated write: a retracted value that returns can outrank the saved one, and opposite resolutions leave the `null` hiding the write. Both values stay in the conflict. The fix was kept, because the old bug needed no backdated write, and showed a retracted result without any conflict. `retractedValueHidesNoBackdatedSave` and `nullHidesNoBackdatedSaveAfterOppositeResolutions` are expected to fail.
+
+What remained open here was closed by [one rule for retractions](../retractions.md).

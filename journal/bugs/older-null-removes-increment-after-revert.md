@@ -7,3 +7,5 @@
 - **Still open:** If both increments precede the revert, the message's stamp is already gone. No fix was tried.
 - **Cost:** None.
 - **Test:** `RetractedCounterTest.olderNullRemovesNoIncrementThatFollowsARevert`.
+
+What remained open here was closed by [one rule for retractions](../retractions.md).

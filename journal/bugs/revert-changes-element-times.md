@@ -7,3 +7,5 @@
 - **Still open:** A `null` that arrives after the revert cannot divide a set with more wall times. Each of them would need a delta.
 - **Cost:** Up to 15 more deltas for each restored set.
 - **Test:** `RetractedRevertTest.restoresTheDisplayedElements`.
+
+What remained open here was closed by [one rule for retractions](../retractions.md).

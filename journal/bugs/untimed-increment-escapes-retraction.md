@@ -5,3 +5,5 @@
 - **Cause, by the code:** The untimed increments share a run that stores no times, so its one time moves past the `null`.
 - **Status:** Open, and no fix was attempted. Such a run could store its times whenever its counter has a timed total.
 - **Test:** `DiscardedBlankTest.nullHidesAnUntimedIncrementBetweenTimedOnes`, which is expected to fail.
+
+What remained open here was closed by [one rule for retractions](../retractions.md).

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
   /**
    * An increment replaces the stamp of the total that it continues. So it leaves this actor's total
-   * with the latest event time to later events, and an actor needs at most two runs. The time of a
-   * cancelled increment does not count.
+   * with the latest event time to later events, and an actor needs at most two runs of messages.
+   * The time of a cancelled increment does not count. Since format version 6, other increments have
+   * a third run.
    */
   @Nullable Entry findContinuedTotal(List<Entry> entries, long restartSequence) {
     Entry continued = null;
@@ -23,7 +24,8 @@ record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
       if (entry.isTotal()
           && entry.getDot().actor() == stamp.dot().actor()
           && entry.getDot().sequence() > restartSequence
-          && Counters.isContinuable(entry)) {
+          && Counters.isContinuable(entry)
+          && (rules.isBeforeVersion6() || entry.stamp().hasEventTime() == stamp.hasEventTime())) {
         if (rules.isBeforeVersion5()
             || !entry.stamp().hasLaterEventThan(stamp)
             || !Subtraction.omitCancelledTotals(entries).contains(entry)) {
@@ -41,20 +43,30 @@ record CounterRuns(CrdtRecord record, Mutation.Rules rules, Stamp stamp) {
   }
 
   /** Returns the value of the total that adds {@code amount} to {@code total}. */
-  byte[] encodeNextTotal(Entry total, BigInteger amount) {
+  byte[] encodeNextTotal(List<Entry> counter, Entry total, BigInteger amount) {
     BigInteger sum = Counters.getAmount(total).add(amount);
-    return needsTimes(total)
+    return needsTimes(counter, total)
         ? IncrementTimes.encodeNextTotal(total, sum, stamp, listRetractionTimes(total))
         : sum.toByteArray();
   }
 
   /** Returns whether a retraction may have to divide the run that continues {@code total}. */
-  private boolean needsTimes(Entry total) {
+  private boolean needsTimes(List<Entry> counter, Entry total) {
     return !rules.isBeforeVersion5()
         && (stamp.hasEventTime()
             || total.stamp().hasEventTime()
             || IncrementTimes.hasTimes(total)
-            || !listRetractionTimes(total).isEmpty());
+            || !listRetractionTimes(total).isEmpty()
+            || (!rules.isBeforeVersion6() && followsMessage(counter, total)));
+  }
+
+  /** Returns whether a message has incremented the counter of {@code total}, or retracted it. */
+  private boolean followsMessage(List<Entry> counter, Entry total) {
+    SuppressedEntries suppressed = record.getSuppressedEntries();
+    return counter.stream().anyMatch(entry -> entry.stamp().hasEventTime())
+        || (!suppressed.isEmpty()
+            && !Retractions.listTimes(suppressed::list, total.copyPrefix(total.pathLength()))
+                .isEmpty());
   }
 
   private List<Long> listRetractionTimes(Entry total) {

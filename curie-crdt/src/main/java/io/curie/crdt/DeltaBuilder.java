@@ -62,6 +62,9 @@ final class DeltaBuilder {
 
   private boolean mayExceedSizeLimit;
 
+  /** Set by {@link #build}; see {@link RetractionKeeper#findRetractionMillis}. */
+  long retractionMillis;
+
   /** A null {@code context} observes the whole record. */
   DeltaBuilder(
       CrdtRecord record,
@@ -129,7 +132,13 @@ final class DeltaBuilder {
     } else if (!rules.isBeforeVersion5()) {
       replaceRemovalEntries();
     }
-    TimedBlanks.finalizeDiscards(record, stamp, added, removed);
+    if (rules.isBeforeVersion6()) {
+      TimedBlanks.finalizeDiscards(record, stamp, added, removed);
+    } else {
+      var keeper = new RetractionKeeper(record, stamp, added, removed);
+      hasSkippedEntries |= keeper.keepBlanks();
+      retractionMillis = keeper.findRetractionMillis(this::isObserved, floors.values());
+    }
     added.addAll(floors.values());
     added.sort(null);
     for (Entry entry : protectedEntries) {
@@ -500,7 +509,7 @@ final class DeltaBuilder {
       startRun(path, amount);
     } else {
       removedSize += total.getDataSize();
-      add(total.copyPrefix(total.keyLength()), runs.encodeNextTotal(total, amount));
+      add(total.copyPrefix(total.keyLength()), runs.encodeNextTotal(entries, total, amount));
     }
   }
 
@@ -511,17 +520,7 @@ final class DeltaBuilder {
 
   /** Returns the entry of an element that an add must keep, to preserve its event time. */
   @Nullable Entry findLatestEvent(byte[] elementKey) {
-    Entry latest = null;
-    for (Entry entry : reader.list(elementKey)) {
-      if (hasLaterEvent(entry) && (latest == null || entry.stamp().compareTo(latest.stamp()) > 0)) {
-        latest = entry;
-      }
-    }
-    return latest;
-  }
-
-  private boolean hasLaterEvent(Entry entry) {
-    return !rules.isBeforeVersion5() && entry.stamp().hasLaterEventThan(stamp);
+    return rules.isBeforeVersion5() ? null : EventTimes.findLatest(reader.list(elementKey), stamp);
   }
 
   /** Records the event time, if there is one, of the removal of {@code elements} from a set. */

@@ -7,6 +7,7 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of a {@link Mutation.Timed}. Logs are replayed through them, so they must never change.
@@ -39,12 +40,40 @@ final class EventTimes {
                 ? listVersion4Entries(reader, edit)
                 : listAffectedEntries(record, reader, edit);
         if (RestoredAmount.omitCancelledTimes(entries).stream()
-            .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))) {
+                .anyMatch(entry -> !entry.isFloor() && entry.stamp().hasLaterEventThan(stamp))
+            || (!mutation.edit().rules().isBeforeVersion6()
+                && hasLaterIncrement(entries, timeMillis))) {
           throw createLateError();
         }
       }
     }
     return stamp;
+  }
+
+  /** Returns the latest of the {@code entries} that have a later event than {@code stamp}. */
+  static @Nullable Entry findLatest(List<Entry> entries, Stamp stamp) {
+    Entry latest = null;
+    for (Entry entry : entries) {
+      if (entry.stamp().hasLaterEventThan(stamp)
+          && (latest == null || entry.stamp().compareTo(latest.stamp()) > 0)) {
+        latest = entry;
+      }
+    }
+    return latest;
+  }
+
+  /** A run of messages has the stamp of its last increment, which need not be its latest. */
+  private static boolean hasLaterIncrement(List<Entry> entries, long timeMillis) {
+    List<Entry> counters =
+        entries.stream().filter(entry -> entry.getKind() == EntryKey.COUNTER).sorted().toList();
+    return counters.stream()
+        .filter(entry -> IncrementTimes.hasTimes(entry) && entry.stamp().hasEventTime())
+        .flatMap(
+            total ->
+                Subtraction.listRemainingSegments(
+                    total, Entries.selectPrefix(counters, Slot.getKey(total)))
+                    .stream())
+        .anyMatch(segment -> segment.lastMillis() > timeMillis);
   }
 
   /**

@@ -47,9 +47,32 @@ public sealed interface Mutation {
 
     /** As before it, event times order and protect only values of one type. */
     VERSION_4,
-    VERSION_5;
+    /** As before it, a backdated write or an assignment ends the effect of a timed null. */
+    VERSION_5,
 
+    /** See {@link RetractionKeeper}. Its deltas need format version 6 in every site. */
+    VERSION_6;
+
+    /**
+     * The rules of a mutation that names none. Every node that may run beside this one has them.
+     */
     static final Rules CURRENT = VERSION_5;
+
+    void encode(ByteWriter writer) {
+      writer.writeEnum(this);
+    }
+
+    static Rules decode(ByteReader reader) {
+      Rules rules = reader.readEnum(values());
+      if (rules == VERSION_6) {
+        FormatVersion.checkDecodable(FormatVersion.V6);
+      }
+      return rules;
+    }
+
+    boolean isBeforeVersion6() {
+      return compareTo(VERSION_6) < 0;
+    }
 
     boolean isLegacy() {
       return this == VERSION_2;
@@ -80,7 +103,7 @@ public sealed interface Mutation {
           reader.readBoolean(),
           reader.readEnum(Requirement.values()),
           tag == 0 ? Protection.NONE : reader.readEnum(Protection.values()),
-          tag == 5 ? reader.readEnum(Rules.values()) : Rules.VERSION_2);
+          tag == 5 ? Rules.decode(reader) : Rules.VERSION_2);
     }
   }
 
@@ -277,7 +300,11 @@ public sealed interface Mutation {
 
   /** Returns {@code update} without its context, which the caller authenticates separately. */
   static Mutation of(Update update, Protection protection) {
-    var edit = new Edit(update.edits(), update.keep(), update.require(), protection);
+    return of(update, protection, Rules.CURRENT);
+  }
+
+  static Mutation of(Update update, Protection protection, Rules rules) {
+    var edit = new Edit(update.edits(), update.keep(), update.require(), protection, rules);
     return update.eventTime() == null ? edit : new Timed(update.eventTime().toEpochMilli(), edit);
   }
 

@@ -81,9 +81,15 @@ final class MutationEvaluator {
       throw new CurieException(ErrorCode.ERASED, "record was erased");
     }
     return switch (mutation) {
-      case Mutation.Edit edit ->
-          new MutationEvaluator(record, context, edit, stamp, restartSequence)
-              .evaluateEdits(edit, sequences);
+      case Mutation.Edit edit -> {
+        var evaluator = new MutationEvaluator(record, context, edit, stamp, restartSequence);
+        Delta delta = evaluator.evaluateEdits(edit, sequences);
+        long minMillis = evaluator.delta.retractionMillis;
+        yield minMillis <= stamp.getTimeMillis()
+            ? delta
+            : evaluate(
+                record, edit, context, stamp.withTimeMillis(minMillis), restartSequence, sequences);
+      }
       case Mutation.Delete(Requirement requirement, Protection protection, Mutation.Rules rules) ->
           new MutationEvaluator(
                   record,

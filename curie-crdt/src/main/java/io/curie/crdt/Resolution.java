@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FormatVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -89,6 +90,9 @@ record Resolution(
     if (reader.hasRemaining()) {
       discarded.replaceAll(source -> source.withPathHash(reader.readLong()));
       keptIds.addAll(reader.readList(ByteReader::readString));
+      if (keptIds.equals(TimedBlanks.EDIT_KEPT_IDS)) {
+        FormatVersion.checkDecodable(FormatVersion.V6);
+      }
     }
     return new Resolution(observed, new LinkedHashSet<>(discarded), floors, keptIds);
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,10 @@ final class ResolutionMerge {
 
   private final Map<ByteBuffer, List<Run>> totalsByPath = new HashMap<>();
   private final Map<ByteBuffer, List<Choice>> choicesByPath = new HashMap<>();
-  private final List<Entry> editedBlanks = new ArrayList<>();
+
+  /** Tells for each blank that only edits have discarded whether one is of format version 6. */
+  private final Map<Entry, Boolean> editedBlanks = new TreeMap<>();
+
   private final List<Entry> visible = new ArrayList<>();
   private final NavigableSet<Entry> suppressed = new TreeSet<>();
 
@@ -64,7 +68,12 @@ final class ResolutionMerge {
     }
     runs.forEach(run -> addEntry(run.entry, run.floor));
     List<Entry> retractions =
-        Entries.filter(editedBlanks, blank -> TimedBlanks.retractsConcurrentValue(blank, visible));
+        editedBlanks.entrySet().stream()
+            .filter(
+                blank ->
+                    TimedBlanks.retractsConcurrentValue(blank.getKey(), visible, blank.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
     if (!retractions.isEmpty()) {
       retractions.forEach(suppressed::remove);
       visible.addAll(retractions);
@@ -108,7 +117,8 @@ final class ResolutionMerge {
     suppressed.addAll(run);
     if (TimedBlanks.isTimedBlank(entry)
         && discards.stream().allMatch(choice -> TimedBlanks.isEdit(choice.resolution))) {
-      editedBlanks.add(entry);
+      editedBlanks.put(
+          entry, discards.stream().anyMatch(choice -> !choice.resolution.keptIds().isEmpty()));
     }
     if (entry.isTotal()) {
       Entry derivedFloor = deriveFloor(entry, discards);
@@ -154,7 +164,7 @@ final class ResolutionMerge {
   private boolean keepsStartOfRun(Resolution resolution, Entry entry) {
     if (!entry.isTotal()
         || !Actor.isSalvageActor(Counters.getRunOwner(entry))
-        || resolution.keptIds().isEmpty()) {
+        || TimedBlanks.isEdit(resolution)) {
       return false;
     }
     Dot continuation = Counters.getRun(entry);
@@ -169,9 +179,11 @@ final class ResolutionMerge {
   }
 
   private static boolean keepCommonValue(List<Choice> choices) {
-    return choices.getFirst().resolution.keptIds().stream()
-        .anyMatch(
-            id -> choices.stream().allMatch(choice -> choice.resolution.keptIds().contains(id)));
+    return !TimedBlanks.isEdit(choices.getFirst().resolution)
+        && choices.getFirst().resolution.keptIds().stream()
+            .anyMatch(
+                id ->
+                    choices.stream().allMatch(choice -> choice.resolution.keptIds().contains(id)));
   }
 
   /** Returns the floor that leaves only concurrent increments. It has its resolution's id. */

@@ -18,7 +18,10 @@ import java.util.stream.Collectors;
 
 /** Chooses the adds of set elements that a revert restores, and their times. */
 final class RestoredElements {
-  /** A set with more wall times keeps only their order relative to its {@link Retractions}. */
+  /**
+   * Beyond it, adjacent wall times become the earliest of them. So one of the {@link Retractions}
+   * that arrives later can move too many elements into its conflict, but displays none too many.
+   */
   static final int MAX_WALL_TIME_COUNT = 16;
 
   /** The elements of the set at {@code path} that get one stamp. */
@@ -29,8 +32,11 @@ final class RestoredElements {
   /**
    * Returns those of the {@code former} adds of one element that have a later time or event time
    * than the {@code remaining} ones. A retraction compares the former, and a message the latter.
+   *
+   * @param isRestored whether an earlier revert has added one, whose wall time may be too early
    */
-  static List<Entry> selectAdds(Collection<Entry> former, List<Entry> remaining) {
+  static List<Entry> selectAdds(
+      Collection<Entry> former, List<Entry> remaining, boolean isRestored) {
     List<Entry> adds = new ArrayList<>(remaining);
     former.stream()
         .filter(add -> add.stamp().hasEventTime())
@@ -39,6 +45,7 @@ final class RestoredElements {
         .ifPresent(adds::add);
     former.stream()
         .max(Comparator.comparing(Entry::stamp))
+        .filter(add -> !isRestored || add.stamp().hasEventTime())
         .filter(add -> adds.stream().allMatch(each -> getTimeMillis(each) < getTimeMillis(add)))
         .ifPresent(adds::add);
     // The add with the highest dot gives a number its text.
@@ -68,7 +75,11 @@ final class RestoredElements {
     boundsByPath.forEach(
         (path, bounds) -> {
           if (bounds.size() > MAX_WALL_TIME_COUNT + 1) {
-            bounds.tailSet(0L, false).clear();
+            List<Long> times = List.copyOf(bounds.tailSet(0L, false));
+            bounds.retainAll(List.of(0L));
+            for (int index = 1; index < MAX_WALL_TIME_COUNT; index++) {
+              bounds.add(times.get(index * (times.size() - 1) / (MAX_WALL_TIME_COUNT - 1)));
+            }
             bounds.addAll(
                 Retractions.listTimes(
                     key ->
@@ -85,7 +96,9 @@ final class RestoredElements {
       stamps.merge(
           findGroup(element, boundsByPath),
           element.stamp(),
-          BinaryOperator.maxBy(Comparator.naturalOrder()));
+          BinaryOperator.maxBy(
+              Comparator.comparing(Stamp::getTimeMillis, Comparator.reverseOrder())
+                  .thenComparing(Comparator.naturalOrder())));
     }
     additions.replaceAll(
         entry ->

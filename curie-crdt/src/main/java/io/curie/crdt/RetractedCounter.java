@@ -59,6 +59,10 @@ final class RetractedCounter {
     return hasEarlierWrite ? Extent.PART : Extent.NONE;
   }
 
+  boolean hasUndividedRun() {
+    return hasUndividedRun;
+  }
+
   /** Returns the entries to display. A derived subtraction cancels the earlier part of a run. */
   List<Entry> listLaterEntries() {
     return switch (getExtent()) {

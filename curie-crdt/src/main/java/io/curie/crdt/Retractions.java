@@ -60,7 +60,7 @@ final class Retractions {
     return times;
   }
 
-  private static boolean canRetract(Stamp stamp) {
+  static boolean canRetract(Stamp stamp) {
     return stamp.hasEventTime() && stamp.ordersTypes();
   }
 
@@ -134,15 +134,23 @@ final class Retractions {
                     group -> new RetractedCounter(group, timeMillis).getExtent() == Extent.PART));
   }
 
-  /** Returns whether a retraction at the time would hide any of the sorted {@code entries}. */
-  static boolean containsEarlier(List<Entry> entries, long timeMillis) {
+  /**
+   * Returns whether a retraction at the time would hide any of the sorted {@code entries}.
+   *
+   * @param includesUncertain whether a run that cannot be divided at that time counts too
+   */
+  static boolean containsEarlier(List<Entry> entries, long timeMillis, boolean includesUncertain) {
     return entries.stream()
             .filter(entry -> entry.getKind() != EntryKey.COUNTER)
             .anyMatch(entry -> entry.stamp().getTimeMillis() < timeMillis)
         || groupSetsAndCounters(
                 Entries.filter(entries, entry -> entry.getKind() == EntryKey.COUNTER))
             .stream()
-            .anyMatch(group -> new RetractedCounter(group, timeMillis).getExtent() != Extent.NONE);
+            .map(group -> new RetractedCounter(group, timeMillis))
+            .anyMatch(
+                counter ->
+                    counter.getExtent() != Extent.NONE
+                        || (includesUncertain && counter.hasUndividedRun()));
   }
 
   /** Returns the sorted {@code entries} without the elements and increments before the time. */

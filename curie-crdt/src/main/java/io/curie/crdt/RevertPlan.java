@@ -188,7 +188,7 @@ record RevertPlan(
     Entry blank = Objects.requireNonNull(blanksByPath.get(entry.copyPrefix(entry.pathLength())));
     return Entry.of(
         entry.copyPrefix(entry.keyLength()),
-        TimedBlanks.encodeResolution(List.of(blank), /* isFinal= */ true),
+        TimedBlanks.encodeFinalDiscard(List.of(blank)),
         entry.stamp());
   }
 

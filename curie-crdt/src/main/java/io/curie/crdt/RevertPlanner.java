@@ -298,7 +298,12 @@ public final class RevertPlanner {
         values.addAll(ties);
       }
     } else {
-      additions.addAll(RestoredElements.selectAdds(former.values(), Slot.subtract(current, own)));
+      boolean isRestored =
+          current.stream()
+              .map(history::findAuthor)
+              .anyMatch(author -> author != null && author.role == Role.REVERT);
+      additions.addAll(
+          RestoredElements.selectAdds(former.values(), Slot.subtract(current, own), isRestored));
     }
   }
 

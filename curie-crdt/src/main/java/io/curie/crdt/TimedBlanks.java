@@ -22,6 +22,9 @@ final class TimedBlanks {
   /** Stands for the kept values in the resolution of a final discard, and names none of them. */
   private static final Set<String> FINAL_KEPT_IDS = Set.of("");
 
+  /** Stands for them in the discard of an edit since format version 6. Earlier ones have no id. */
+  static final Set<String> EDIT_KEPT_IDS = Set.of("edit");
+
   private TimedBlanks() {}
 
   static boolean isTimedBlank(Entry entry) {
@@ -87,49 +90,57 @@ final class TimedBlanks {
             reader.list(registerKey), entry -> isTimedBlank(entry) && delta.isObserved(entry));
     if (!blanks.isEmpty()) {
       delta.add(
-          EntryKey.appendKind(path, EntryKey.RESOLUTION),
-          encodeResolution(blanks, /* isFinal= */ false));
+          EntryKey.appendKind(path, EntryKey.RESOLUTION), encodeDiscard(blanks, delta.getRules()));
     }
   }
 
-  /**
-   * Returns the value of a resolution entry that discards the {@code blanks} of one field. Unless
-   * it {@code isFinal}, they still retract concurrent values.
-   */
-  static byte[] encodeResolution(List<Entry> blanks, boolean isFinal) {
+  /** Returns the resolution by which an edit discards the {@code blanks} of one field. */
+  static byte[] encodeDiscard(List<Entry> blanks, Mutation.Rules rules) {
+    return encodeResolution(blanks, rules.isBeforeVersion6() ? Set.of() : EDIT_KEPT_IDS);
+  }
+
+  /** Like {@link #encodeDiscard}, but the {@code blanks} no longer retract concurrent values. */
+  static byte[] encodeFinalDiscard(List<Entry> blanks) {
+    return encodeResolution(blanks, FINAL_KEPT_IDS);
+  }
+
+  private static byte[] encodeResolution(List<Entry> blanks, Set<String> keptIds) {
     VersionVector observed = VersionVector.EMPTY;
     Set<Source> discarded = new LinkedHashSet<>();
     for (Entry blank : blanks) {
       observed = observed.including(blank.getDot());
       discarded.add(Source.ofPath(blank));
     }
-    return new Resolution(observed, discarded, List.of(), isFinal ? FINAL_KEPT_IDS : Set.of())
-        .toBytes();
+    return new Resolution(observed, discarded, List.of(), keptIds).toBytes();
   }
 
   /**
    * Returns whether a {@code resolution} that discards a blank is that of an edit, and not final.
    */
   static boolean isEdit(Resolution resolution) {
-    return resolution.keptIds().isEmpty();
+    return resolution.keptIds().isEmpty() || resolution.keptIds().equals(EDIT_KEPT_IDS);
   }
 
   /**
-   * Returns whether the sorted {@code visible} entries have an earlier member, element or increment
-   * in the field of {@code blank}. One that followed its discard has made that discard final.
+   * Returns whether the sorted {@code visible} entries have an earlier value in the field of {@code
+   * blank}, which is therefore concurrent with it.
+   *
+   * @param includesUncertain false for a discard of format version 5, which overlooks registers and
+   *     the runs that cannot be divided
    */
-  static boolean retractsConcurrentValue(Entry blank, List<Entry> visible) {
+  static boolean retractsConcurrentValue(
+      Entry blank, List<Entry> visible, boolean includesUncertain) {
     List<Entry> values =
         Entries.filter(
             Entries.selectPrefix(visible, blank.copyPrefix(blank.pathLength())),
-            entry -> entry.getKindAt(blank.pathLength()) != EntryKey.REGISTER);
+            entry -> includesUncertain || entry.getKindAt(blank.pathLength()) != EntryKey.REGISTER);
     return Retractions.containsEarlier(
-        Entries.removeOrphanFloors(values), blank.stamp().getTimeMillis());
+        Entries.removeOrphanFloors(values), blank.stamp().getTimeMillis(), includesUncertain);
   }
 
   /**
-   * A blank must not retract a write that follows its discard, yet has an earlier time. So such a
-   * write adds a final discard to its mutable list of {@code added} entries.
+   * In format version 5, a write that follows a blank's discard, yet has an earlier time, adds a
+   * final discard to its mutable list of {@code added} entries. See {@link RetractionKeeper}.
    */
   static void finalizeDiscards(
       CrdtRecord record, Stamp stamp, List<Entry> added, List<Entry> removed) {
@@ -160,7 +171,7 @@ final class TimedBlanks {
                     Resolution.of(entry)
                         .selectDiscarded(record.openReader().list(Slot.getKey(blank)))));
         added.removeAll(own);
-        added.add(Entry.of(key, encodeResolution(discarded, /* isFinal= */ true), stamp));
+        added.add(Entry.of(key, encodeFinalDiscard(discarded), stamp));
       }
     }
   }
@@ -186,12 +197,13 @@ final class TimedBlanks {
     return blanks;
   }
 
-  /** Returns whether the {@code resolution} entry only concerns blanks, and so chooses no value. */
-  static boolean isFinalDiscard(Entry resolution) {
-    return Resolution.of(resolution).keptIds().equals(FINAL_KEPT_IDS);
+  /** Returns false if the {@code resolution} entry is known to concern only blanks. */
+  static boolean mayChooseValue(Entry resolution) {
+    Set<String> keptIds = Resolution.of(resolution).keptIds();
+    return !keptIds.equals(FINAL_KEPT_IDS) && !keptIds.equals(EDIT_KEPT_IDS);
   }
 
-  private static boolean isValueOfOtherType(Entry entry, byte[] path) {
+  static boolean isValueOfOtherType(Entry entry, byte[] path) {
     return entry.startsWith(path)
         && !entry.isFloor()
         && !entry.isResolution()

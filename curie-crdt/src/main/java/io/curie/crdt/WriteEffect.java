@@ -109,7 +109,7 @@ record WriteEffect(
     for (Delta delta : deltas) {
       if (delta.hasKind(EntryKey.RESOLUTION)) {
         delta.listEntries().stream()
-            .filter(entry -> entry.isResolution() && !TimedBlanks.isFinalDiscard(entry))
+            .filter(entry -> entry.isResolution() && TimedBlanks.mayChooseValue(entry))
             .forEach(entry -> discardedPaths.add(entry.copyPrefix(entry.pathLength())));
       }
     }

@@ -8,6 +8,7 @@ import static io.curie.crdt.EventTimeTest.getTime;
 import static io.curie.crdt.EventTimeTest.send;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.ErrorCode;
@@ -23,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timed null retracts concurrent earlier values, also after an edit in its own site. */
 final class DiscardedBlankTest {
@@ -145,7 +145,8 @@ final class DiscardedBlankTest {
     var other = new Replica(2);
     send(other, 1, type.createEdit(4));
     west.join(other);
-    assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 2, 3, 4)));
+    assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 2, 3)));
+    assertThat(west.read().conflicts().get(LAB)).extracting(Candidate::value).contains(Value.NULL);
   }
 
   @ParameterizedTest
@@ -163,8 +164,8 @@ final class DiscardedBlankTest {
     assertThat(east.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(3, 4, 5, 6)));
     assertThat(east.read().conflicts()).isEmpty();
     assertThat(east.record.getSuppressedEntries().entries())
-        .as("the null and two discards")
-        .hasSize(3);
+        .as("the null and its discard")
+        .hasSize(2);
     assertThat(send(east, 1, type.createEdit(7))).isEqualTo(ErrorCode.PRECONDITION_FAILED);
   }
 
@@ -238,9 +239,6 @@ final class DiscardedBlankTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an assignment removes the blank instead of discarding it",
-      withExceptions = AssertionError.class)
   void nullThatAnObjectHasReplacedHidesAConcurrentEarlierMember() {
     send(east, 1, Type.MEMBERS.createEdit(1));
     send(west, 2, builder().set("lab", null));
@@ -256,16 +254,60 @@ final class DiscardedBlankTest {
     backdateEditBesideReturnedNull(type);
 
     for (Replica site : List.of(east, west)) {
-      assertThat(site.read().fields().get(LAB))
-          .isIn(type.computeValue(List.of(4, 5)), type.computeValue(List.of(1, 4, 5)));
+      assertThat(site.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(4, 5)));
       assertReadsAgree(site, LAB);
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void loggedBackdatedEditOfVersion5StillEndsTheRetraction(Type type) {
+    east.rules = Mutation.Rules.VERSION_5;
+    backdateEditBesideReturnedNull(type);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 4, 5)));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the final discard ends the retraction of all values",
-      withExceptions = AssertionError.class)
+  void backdatedEditOfARetractedAndAnotherFieldIsRefused() {
+    send(east, 3, builder().set("lab", null));
+    Update.Builder update =
+        builder().set("lab.result", "positive").set("ward", "A").eventTime(getTime(1));
+
+    assertThatThrownBy(() -> east.save(update, east.getContext()))
+        .hasMessageContaining("update that field in a request of its own");
+
+    assertThat(send(east, 2, builder().set("ward", "B"))).isNull();
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.NULL);
+  }
+
+  @Test
+  void backdatedEditThatHasNotReadTheNullIsRetracted() {
+    send(east, 1, builder().set("ward", "A"));
+    ReadContext context = east.getContext();
+    send(east, 3, builder().set("lab", null));
+    send(east, 4, Type.SET.createEdit(4));
+
+    east.save(Type.SET.createEdit(2).eventTime(getTime(2)), context);
+
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Type.SET.computeValue(List.of(4)));
+    assertThat(east.read().conflicts()).containsKey(LAB);
+  }
+
+  @Test
+  void retractedRegisterIsNotDisplayedOnceTheLaterMemberIsRemoved() {
+    send(west, 1, builder().set("lab", "positive"));
+    send(east, 2, builder().set("lab", null));
+    send(east, 3, builder().set("lab.note", "x"));
+    send(east, 4, builder().unset("lab.note"));
+
+    west.join(east);
+
+    assertThat(west.read().fields().get(LAB)).isEqualTo(Value.NULL);
+    assertReadsAgree(west, LAB);
+  }
+
+  @Test
   void backdatedEditDisplaysNoRetractedValueAgain() {
     backdateEditBesideReturnedNull(Type.SET);
 
@@ -300,9 +342,6 @@ final class DiscardedBlankTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the untimed increments continue a run that stores no times",
-      withExceptions = AssertionError.class)
   void nullHidesAnUntimedIncrementBetweenTimedOnes() {
     send(east, 1, builder().increment("lab", 10_000));
     west.join(east);
@@ -319,9 +358,6 @@ final class DiscardedBlankTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the final discard brings back a retracted value with a later time",
-      withExceptions = AssertionError.class)
   void retractedValueHidesNoBackdatedSave() {
     send(west, 2, builder().set("lab.result", "negative"));
     send(east, 3, builder().set("lab", null));
@@ -335,9 +371,6 @@ final class DiscardedBlankTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a resolution replaces the edit's discard, so no final discard follows",
-      withExceptions = AssertionError.class)
   void nullHidesNoBackdatedSaveAfterOppositeResolutions() {
     send(west, 1, builder().set("lab.result", "old"));
     send(east, 3, builder().set("lab", null));

@@ -175,7 +175,7 @@ final class EventTimeTest {
             case Value.ArrayValue array -> array.elements();
             default -> List.of(value);
           };
-      assertThat(new IndexTerms(List.of(path)).listValues(site.record, 0, false, 10))
+      assertThat(new IndexTerms(List.of(path)).listValues(site.record, 0, false, 100))
           .containsExactlyElementsOf(expected.stream().map(TermCodec::encode).toList());
     }
   }

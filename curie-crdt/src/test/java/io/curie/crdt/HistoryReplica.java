@@ -40,7 +40,9 @@ final class HistoryReplica {
   }
 
   void write(String job, Mutation mutation, ReadContext context) {
-    var recorded = new Mutation.Recorded(new Author("app", null, job), 1, mutation, isVersion4);
+    var recorded =
+        new Mutation.Recorded(
+            new Author("app", null, job), 1, replica.selectRules(mutation), isVersion4);
     var writer = new ByteWriter();
     MutationCodec.encode(recorded, writer);
     var dot = new Dot(replica.actor, replica.sequences.get(replica.actor) + 1);

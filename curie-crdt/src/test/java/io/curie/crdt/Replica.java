@@ -47,7 +47,7 @@ final class Replica {
 
   Delta write(Mutation mutation, @Nullable ReadContext context) {
     var writer = new ByteWriter();
-    MutationCodec.encode(rules == null ? mutation : replaceRules(mutation, rules), writer);
+    MutationCodec.encode(selectRules(mutation), writer);
     writer.writeNullable(context, ReadContext::encode);
     var reader = new ByteReader(writer.toByteArray());
     Delta delta =
@@ -61,6 +61,18 @@ final class Replica {
     record = record.apply(delta);
     sequences = sequences.including(delta.getDot());
     return delta;
+  }
+
+  /** Returns {@code mutation} with {@link #rules}, or else those of an upgraded cluster. */
+  Mutation selectRules(Mutation mutation) {
+    if (rules != null) {
+      return replaceRules(mutation, rules);
+    }
+    return Mutation.unwrap(mutation) instanceof Mutation.Edit edit
+            && edit.rules() == Mutation.Rules.CURRENT
+            && edit.protection() != Mutation.Protection.RESTORE
+        ? replaceRules(mutation, Mutation.Rules.VERSION_6)
+        : mutation;
   }
 
   private static Mutation replaceRules(Mutation mutation, Mutation.Rules newRules) {

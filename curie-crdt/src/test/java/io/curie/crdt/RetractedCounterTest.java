@@ -23,12 +23,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A counter displays no increment that precedes a concurrent retraction. */
 final class RetractedCounterTest {
@@ -173,13 +171,22 @@ final class RetractedCounterTest {
     assertThat(site.read().conflicts()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("a run does not store the sum at each of its times")
-  void retractionAmidALongRunHidesTheEarlierIncrements() {
-    assertThat(
-            Stream.of("lab", "lab.result")
-                .map(name -> readValue(createLongRetractedRun(name), FieldPath.parse(name))))
-        .containsOnly(Value.of(100));
+  @ParameterizedTest
+  @ValueSource(strings = {"lab", "lab.result"})
+  void longRunThatCannotBeDividedListsANullThatAnEditHasFollowed(String name) {
+    var site = new Replica(0);
+    IntStream.range(1, 100).forEach(day -> send(site, 2 * day, builder().increment(name, 1)));
+    var other = new Replica(1);
+    send(other, 7, builder().set("lab", null));
+    send(other, 8, builder().increment(name, 1000));
+
+    site.join(other);
+
+    assertThat(readValue(site, FieldPath.parse(name))).isEqualTo(Value.of(1099));
+    assertThat(site.read().conflicts().get(LAB)).extracting(Candidate::value).contains(Value.NULL);
+    assertReadsAgree(site, LAB);
+    site.save(builder().set(name, 1096), site.getContext());
+    assertThat(readValue(site, FieldPath.parse(name))).isEqualTo(Value.of(1096));
   }
 
   /** Returns a site with 3 increments before the retraction, and 100 since. */
@@ -375,9 +382,6 @@ final class RetractedCounterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the total with the latest event time keeps its stamp, and that was the job's",
-      withExceptions = AssertionError.class)
   void olderNullRemovesNoIncrementThatPrecedesARevert() {
     var site = new HistoryReplica(0);
     site.update("job", builder().increment("lab", 1000).eventTime(getTime(4)));

@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revert restores what a field has displayed beside a concurrent timed null. */
 final class RetractedRevertTest {
@@ -160,9 +159,6 @@ final class RetractedRevertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each restored wall time would need a delta",
-      withExceptions = AssertionError.class)
   void nullAfterTheRevertOfManyAddsHidesTheEarlierElements() {
     var site = new HistoryReplica(0);
     for (int index = 0; index <= RestoredElements.MAX_WALL_TIME_COUNT; index++) {
@@ -174,6 +170,12 @@ final class RetractedRevertTest {
     retract(site, 1);
 
     assertThat(readValue(site, LAB).asList()).doesNotContain(Value.of(0));
+    // An element that shares its restored time with an earlier one is in the conflict.
+    assertThat(
+            site.read().conflicts().get(LAB).stream()
+                .filter(candidate -> candidate.value() instanceof Value.ArrayValue)
+                .flatMap(candidate -> candidate.value().asList().stream()))
+        .hasSize(RestoredElements.MAX_WALL_TIME_COUNT + 1);
   }
 
   @ParameterizedTest

@@ -11,16 +11,19 @@ import io.curie.partition.state.WriteId;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
+import io.curie.runtime.Environment;
 import io.curie.shard.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the command of a write, with all that its evaluation needs from the table's definition.
  */
-record WriteCommandFactory(ContextAuthenticator contextAuthenticator, SiteDirectory directory) {
+record WriteCommandFactory(
+    ContextAuthenticator contextAuthenticator, SiteDirectory directory, Environment environment) {
   /**
    * Returns the command of {@code operation}.
    *
@@ -46,7 +49,8 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator, SiteDirect
                     .anyMatch(
                         edit -> Mutation.isAssignment(edit) || edit instanceof FieldEdit.Discard);
         ReadContext context = parseContext(key, update.context(), update.require(), comparesValues);
-        yield new WriteCommand(key, Mutation.of(update, protection), context, id);
+        yield new WriteCommand(
+            key, Mutation.of(update, protection, chooseRules(protection)), context, id);
       }
       case Request.DeleteRecord delete -> {
         boolean isProtected = table.requiresContext() && !delete.overwrite();
@@ -68,7 +72,15 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator, SiteDirect
     return new Mutation.Import(
         request.row(),
         table.requiresContext() ? Protection.TYPES : Protection.NONE,
-        findKeepRefusal());
+        findKeepRefusal(),
+        chooseRules(Protection.TYPES));
+  }
+
+  /** A restore replays times that its source has already ordered. */
+  private Mutation.Rules chooseRules(Protection protection) {
+    return protection != Protection.RESTORE && environment.isClusterAtLeast(FormatVersion.V6)
+        ? Mutation.Rules.VERSION_6
+        : Mutation.Rules.VERSION_5;
   }
 
   /** A keep would hide a delete that this site lacks, if the others have pruned its tombstone. */

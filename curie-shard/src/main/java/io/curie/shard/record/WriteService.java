@@ -70,7 +70,8 @@ public final class WriteService {
     this.catalogs = catalogs;
     this.siteClient = siteClient;
     worker = siteClient.environment().worker();
-    commandFactory = new WriteCommandFactory(contextAuthenticator, directory);
+    commandFactory =
+        new WriteCommandFactory(contextAuthenticator, directory, siteClient.environment());
     RandomGenerator random = siteClient.environment().random();
     keySource = new UUID(random.nextLong(), random.nextLong());
   }
