@@ -36,6 +36,9 @@ public final class Scheduler {
   private long timerCount;
   private long idleNanos;
 
+  /** The start of the last {@link #runTasks}, plus the idle time since. */
+  private long busyStartNanos;
+
   /** The recent time in long batches, less all other time. */
   private long longBatchExcessNanos;
 
@@ -46,6 +49,7 @@ public final class Scheduler {
   /** Records that the host has waited for events for {@code durationNanos}. */
   public void recordIdleTime(long durationNanos) {
     idleNanos += durationNanos;
+    busyStartNanos += durationNanos;
     addLongBatchExcess(-durationNanos);
   }
 
@@ -64,6 +68,14 @@ public final class Scheduler {
   /** Returns whether batches are persistently so long that the timeouts of peers may expire. */
   public boolean isCongested() {
     return longBatchExcessNanos > CONGESTED_NANOS - LONG_BATCH_NANOS;
+  }
+
+  /**
+   * Estimates how long this thread delays an exchange with a peer: the present event may have
+   * waited since the last batch's tasks, and a reply waits about as long for the flush.
+   */
+  public long estimateExchangeDelayNanos() {
+    return 2 * Math.max(0, clock.getMonotonicNanos() - busyStartNanos);
   }
 
   /** Returns the sum of all {@link #recordIdleTime} calls. */
@@ -139,6 +151,7 @@ public final class Scheduler {
    */
   public long runTasks(Runnable flushOutput) {
     long nowNanos = clock.getMonotonicNanos();
+    busyStartNanos = nowNanos;
     while (getNextDeadlineNanos(timers) <= nowNanos) {
       timers.remove().task().run();
     }

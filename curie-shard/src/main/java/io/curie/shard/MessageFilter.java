@@ -43,6 +43,7 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
           !isLocal
               && acknowledgments.items().stream()
                   .allMatch(item -> isOwnPartition(item.partition()));
+      case StreamMessage.UntimedAcknowledgments untimed -> isAcceptable(sender, untimed.addTimes());
       case StreamMessage.KeepAlive _ -> !isLocal;
       case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
       case CoordinatorMessage.ShardReport report ->

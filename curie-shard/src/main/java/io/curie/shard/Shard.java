@@ -271,6 +271,8 @@ public final class Shard {
       case StreamMessage.Batch batch -> replicas.receive(sender, batch);
       case StreamMessage.Acknowledgments acknowledgments ->
           acknowledgments.items().forEach(item -> replicas.receive(sender, item));
+      case StreamMessage.UntimedAcknowledgments untimed ->
+          untimed.addTimes().items().forEach(item -> replicas.receive(sender, item));
       case StreamMessage.KeepAlive keepAlive -> statusPacer.receive(sender, keepAlive);
       case ScrubDigest digest -> replicas.receive(sender, digest);
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());

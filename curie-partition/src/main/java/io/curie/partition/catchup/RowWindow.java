@@ -15,12 +15,6 @@ final class RowWindow {
   /** Below that of the streams, which therefore have priority on the link. */
   private static final Duration TARGET_DELAY = Duration.ofMillis(100);
 
-  /**
-   * A queue at the receiver delays no stream, and keeps its threads busy. So it may be this many
-   * times as long as one on the link.
-   */
-  private static final int HOLD_TO_DELAY_RATIO = 10;
-
   /** 4 MiB by default: 400 Mbit/s at 80 ms, which is more than one shard can stage. */
   private static final int MAX_CHUNK_COUNT = 64;
 
@@ -66,7 +60,7 @@ final class RowWindow {
 
     /** The receiver has held the last acknowledged chunk for {@code holdNanos}. */
     void acknowledge(long sequence, long holdNanos) {
-      share.acknowledge(sequence, holdNanos - holdNanos / HOLD_TO_DELAY_RATIO);
+      share.acknowledge(sequence, holdNanos);
       updateTotal();
       grantReservations();
     }

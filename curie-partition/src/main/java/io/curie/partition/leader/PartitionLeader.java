@@ -24,11 +24,11 @@ import io.curie.partition.state.EarlyPlanner;
 import io.curie.partition.state.EncodedWrite;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
-import io.curie.partition.stream.Acknowledgment;
 import io.curie.partition.stream.BatchPart;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
+import io.curie.partition.stream.TimedAcknowledgment;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
 import java.util.List;
@@ -249,7 +249,7 @@ public final class PartitionLeader {
       // Once there is space, the next batch reveals the gap.
       case BatchPart _ when !group.hasDiskSpace() -> {}
       case BatchPart part -> needsUpdate = streams.receivePart(sender, part) || isReleased();
-      case Acknowledgment acknowledgment ->
+      case TimedAcknowledgment acknowledgment ->
           needsUpdate = streams.receiveAcknowledgment(sender, acknowledgment);
       case StreamMessage.Status status -> streams.receiveStatus(status);
       case StreamMessage.Unavailable unavailable -> streams.receiveUnavailable(sender, unavailable);

@@ -53,6 +53,9 @@ final class AdmittedDeltas {
   private final AdmissionListing listing;
   private final Listener listener;
 
+  /** The deltas that requests have merged since the last {@link #merge}, as those of a hot key. */
+  private int demandedCount;
+
   private final UnloadedDeltas unloaded;
   private final long maxShardBytes;
   private final IntSupplier replicaCount;
@@ -198,7 +201,10 @@ final class AdmittedDeltas {
     return !isEmpty() && (deltasByKey.containsKey(key) || unloaded.containsKey(key));
   }
 
-  /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
+  /**
+   * Merges one key, and further ones while {@code hasTime}. Returns the number of deltas that have
+   * been merged since the last call, those for requests included.
+   */
   int merge(BooleanSupplier hasTime) {
     return merge(hasTime, (_, _) -> true);
   }
@@ -216,6 +222,8 @@ final class AdmittedDeltas {
       }
       deltaCount += mergeLoaded(key);
     }
+    deltaCount += demandedCount;
+    demandedCount = 0;
     return deltaCount;
   }
 
@@ -235,8 +243,7 @@ final class AdmittedDeltas {
 
   void mergeKey(RecordKey key) {
     if (!isEmpty()) {
-      loadKey(key);
-      mergeLoaded(key);
+      demandedCount += loadKey(key) + mergeLoaded(key);
     }
   }
 

@@ -69,7 +69,7 @@ public final class PeerLink {
     send(message);
   }
 
-  void sendAcknowledgment(Acknowledgment acknowledgment) {
+  void sendAcknowledgment(TimedAcknowledgment acknowledgment) {
     outbox.addAcknowledgment(getDestination(), acknowledgment);
   }
 

@@ -4,6 +4,7 @@ import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Bounds the unacknowledged bytes of one or more flows to another site, which get equal shares.
@@ -21,6 +22,12 @@ public final class SendWindow {
 
   /** Bounds the queue that competing senders build by taking each other's delay for the path's. */
   private static final long MAX_PATH_ROUND_TRIP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * A queue in a shard delays no other sender, and keeps the receiver busy. So it may be this many
+   * times as long as one on the link.
+   */
+  private static final int HOLD_TO_DELAY_RATIO = 10;
 
   private record Transmission(long lastSequence, int byteCount, long sendNanos) {}
 
@@ -48,13 +55,35 @@ public final class SendWindow {
       inFlightBytes += byteCount;
     }
 
-    /** Releases the transmissions that end at or before {@code sequence}. */
-    public void acknowledge(long sequence) {
-      acknowledge(sequence, 0);
+    /**
+     * Releases the transmissions that end at or before {@code sequence}. The receiver has held the
+     * last of them for {@code holdNanos}.
+     */
+    public void acknowledge(long sequence, long holdNanos) {
+      long ignoredNanos = getIgnoredNanos(holdNanos);
+      // The peer's time is of an earlier transmission if this one repeats a staged chunk.
+      resizeAndRelease(sequence, nanos -> ignoredNanos < nanos ? nanos - ignoredNanos : nanos);
     }
 
-    /** As above, if {@code ignoredNanos} of the last one's round trip are no queueing delay. */
-    public void acknowledge(long sequence, long ignoredNanos) {
+    /**
+     * As above, if the two shards have added up to {@code maxHoldNanos}. That never lowers the least
+     * round trip, or later samples would look like a queue.
+     */
+    void acknowledgeWithEstimate(long sequence, long maxHoldNanos) {
+      long ignoredNanos = getIgnoredNanos(maxHoldNanos);
+      resizeAndRelease(
+          sequence, nanos -> Math.max(nanos - ignoredNanos, Math.min(nanos, leastRoundTripNanos)));
+    }
+
+    /** Releases the transmissions up to {@code sequence} without a sample of the delay. */
+    void release(long sequence) {
+      while (!transmissions.isEmpty() && transmissions.getFirst().lastSequence() <= sequence) {
+        inFlightBytes -= transmissions.removeFirst().byteCount();
+      }
+    }
+
+    /** {@code linkTime} returns the part of a round trip that counts as the link's. */
+    private void resizeAndRelease(long sequence, LongUnaryOperator linkTime) {
       if (windowBytes > maxIdleBytes && inFlightBytes < getAvailableBytes() / 3) {
         windowBytes = Math.max(maxIdleBytes, windowBytes - windowBytes / 8);
       }
@@ -65,13 +94,8 @@ public final class SendWindow {
         byteCount += newest.byteCount();
       }
       if (newest != null) {
-        boolean isHalfUsed = inFlightBytes >= getAvailableBytes();
         long roundTripNanos = clock.getMonotonicNanos() - newest.sendNanos();
-        // The peer's time is of an earlier transmission if this one repeats a staged chunk.
-        resize(
-            byteCount,
-            roundTripNanos - (ignoredNanos < roundTripNanos ? ignoredNanos : 0),
-            isHalfUsed);
+        resize(this, byteCount, linkTime.applyAsLong(roundTripNanos));
         inFlightBytes -= byteCount;
       }
     }
@@ -120,13 +144,24 @@ public final class SendWindow {
     return new Flow();
   }
 
+  /** Skips the growth up to the size that the window keeps while it is idle. */
+  void openToIdleSize() {
+    windowBytes = Math.max(windowBytes, maxIdleBytes);
+  }
+
+  private static long getIgnoredNanos(long holdNanos) {
+    return holdNanos - holdNanos / HOLD_TO_DELAY_RATIO;
+  }
+
   /** Per round trip, the window doubles far below the target delay and halves above it. */
-  private void resize(long acknowledgedBytes, long roundTripNanos, boolean mayGrow) {
+  private void resize(Flow flow, long acknowledgedBytes, long roundTripNanos) {
     leastRoundTripNanos = Math.min(leastRoundTripNanos, roundTripNanos);
     long delayNanos = roundTripNanos - leastRoundTripNanos;
     if (delayNanos > targetDelayNanos) {
-      windowBytes -= acknowledgedBytes / 2;
-    } else if (mayGrow) {
+      // The unused part of a window, such as a new subscription's, would keep the queue growing.
+      long usedBytes = flowCount == 1 ? Math.min(windowBytes, flow.inFlightBytes) : windowBytes;
+      windowBytes = usedBytes - acknowledgedBytes / 2;
+    } else if (flow.inFlightBytes >= flow.getAvailableBytes()) {
       windowBytes += 2 * delayNanos < targetDelayNanos ? acknowledgedBytes : acknowledgedBytes / 8;
     }
     windowBytes = Math.clamp(windowBytes, minBytes, maxBytes);

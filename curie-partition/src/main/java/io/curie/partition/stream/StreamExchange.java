@@ -127,7 +127,7 @@ public final class StreamExchange {
   }
 
   /** Returns whether {@link #flush} has deltas that were waiting for {@code acknowledgment}. */
-  public boolean receiveAcknowledgment(Address sender, Acknowledgment acknowledgment) {
+  public boolean receiveAcknowledgment(Address sender, TimedAcknowledgment acknowledgment) {
     return senders.get(getLinkIndex(sender.site())).receiveAcknowledgment(acknowledgment);
   }
 

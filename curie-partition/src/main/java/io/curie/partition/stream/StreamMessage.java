@@ -2,11 +2,14 @@ package io.curie.partition.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryGap;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Since;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
@@ -128,9 +131,23 @@ public sealed interface StreamMessage extends Message {
     }
   }
 
-  /** Opens the windows of several subscriptions. */
+  /** The {@link Acknowledgments} of format version 5, which have no times. */
   @Tag(3)
-  record Acknowledgments(List<Acknowledgment> items) implements StreamMessage {}
+  record UntimedAcknowledgments(List<Acknowledgment> items) implements StreamMessage {
+    public Acknowledgments addTimes() {
+      return new Acknowledgments(
+          items.stream().map(item -> new TimedAcknowledgment(item, /* holdMicros= */ 0)).toList());
+    }
+  }
+
+  /** Opens the windows of several subscriptions. */
+  @Tag(5)
+  @Since(FormatVersion.V6)
+  record Acknowledgments(List<TimedAcknowledgment> items) implements StreamMessage {
+    UntimedAcknowledgments removeTimes() {
+      return new UntimedAcknowledgments(Lists.transform(items, TimedAcknowledgment::content));
+    }
+  }
 
   /**
    * Replaces the periodic statuses of {@code partitions}. The sender still leads them, and accepts

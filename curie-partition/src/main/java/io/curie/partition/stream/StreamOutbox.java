@@ -1,6 +1,7 @@
 package io.curie.partition.stream;
 
 import com.google.common.collect.Lists;
+import io.curie.protocol.FormatVersion;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -24,7 +25,7 @@ public final class StreamOutbox {
   private final Runnable batchTrigger;
   private final Runnable acknowledgmentTrigger;
   private final Map<Address, List<BatchPart>> parts = new LinkedHashMap<>();
-  private final Map<Address, List<Acknowledgment>> acknowledgments = new LinkedHashMap<>();
+  private final Map<Address, List<TimedAcknowledgment>> acknowledgments = new LinkedHashMap<>();
 
   public StreamOutbox(Environment environment, IntSupplier leaderCount) {
     this.environment = environment;
@@ -41,7 +42,7 @@ public final class StreamOutbox {
     parts.computeIfAbsent(destination, _ -> new ArrayList<>()).add(part);
   }
 
-  void addAcknowledgment(Address destination, Acknowledgment acknowledgment) {
+  void addAcknowledgment(Address destination, TimedAcknowledgment acknowledgment) {
     acknowledgments.computeIfAbsent(destination, _ -> new ArrayList<>()).add(acknowledgment);
     acknowledgmentTrigger.run();
   }
@@ -97,8 +98,11 @@ public final class StreamOutbox {
 
   private void sendAcknowledgments() {
     acknowledgments.forEach(
-        (destination, items) ->
-            environment.network().send(destination, new StreamMessage.Acknowledgments(items)));
+        (destination, items) -> {
+          var timed = new StreamMessage.Acknowledgments(items);
+          boolean mayHaveTimes = environment.canSend(destination, FormatVersion.V6);
+          environment.network().send(destination, mayHaveTimes ? timed : timed.removeTimes());
+        });
     acknowledgments.clear();
   }
 }

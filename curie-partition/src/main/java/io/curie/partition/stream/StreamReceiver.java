@@ -6,8 +6,11 @@ import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.protocol.ByteReader;
 import io.curie.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,18 @@ final class StreamReceiver {
   /** A source that is further ahead than this is sending a backlog. */
   private static final int MAX_LIVE_EPOCH_COUNT = 4;
 
+  /** A run that ends at {@code lastSequence} has delayed its sender since {@code startNanos}. */
+  private record Hold(long lastSequence, long startNanos) {}
+
   private final Environment environment;
   private final int actor;
   private final DeltaLogView deltas;
   private final ObjLongConsumer<DeltaRun> stager;
   private final AdmissionWindow window;
+
+  /** The unacknowledged runs, which the sender's window bounds. */
+  private final Deque<Hold> holds = new ArrayDeque<>();
+
   private @Nullable PeerLink source;
 
   /** The {@link #source}, or the last one while its link is briefly down . */
@@ -257,6 +267,7 @@ final class StreamReceiver {
     subscriptionId++;
     proposedSequence = 0;
     acknowledgedSequence = 0;
+    holds.clear();
   }
 
   /** Stages {@code part}, and returns whether its sender needs a status without delay. */
@@ -283,6 +294,8 @@ final class StreamReceiver {
       }
       proposedSequence = run.getLastSequence();
       unstagedBytes += run.getByteCount();
+      long delayNanos = environment.scheduler().estimateExchangeDelayNanos();
+      holds.add(new Hold(proposedSequence, environment.clock().getMonotonicNanos() - delayNanos));
       stager.accept(run, content.branchId());
     }
     if (source != null && content.sealedEpoch() > getSealedEpoch()) {
@@ -310,8 +323,19 @@ final class StreamReceiver {
             : deltas.getReceivedSequence(actor);
     if (sequence > acknowledgedSequence) {
       acknowledgedSequence = sequence;
-      source.sendAcknowledgment(new Acknowledgment(partition, actor, subscriptionId, sequence));
+      var content = new Acknowledgment(partition, actor, subscriptionId, sequence);
+      source.sendAcknowledgment(new TimedAcknowledgment(content, endHolds(sequence)));
     }
+  }
+
+  /** Returns for how many microseconds the last run up to {@code sequence} has been held. */
+  private long endHolds(long sequence) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long startNanos = nowNanos;
+    while (!holds.isEmpty() && holds.getFirst().lastSequence() <= sequence) {
+      startNanos = holds.removeFirst().startNanos();
+    }
+    return TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos);
   }
 
   /** A single epoch may exceed the bound, because it can only be admitted whole. */

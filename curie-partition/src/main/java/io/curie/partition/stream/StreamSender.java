@@ -6,6 +6,7 @@ import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,7 @@ final class StreamSender {
       Subscription subscription =
           subscriptions.computeIfAbsent(actor, _ -> new Subscription(subscriptionId, openFlow()));
       long receivedSequence = status.receivedSequences().get(actor);
-      subscription.window.acknowledge(receivedSequence);
+      subscription.window.release(receivedSequence);
       subscription.acknowledgedSequence =
           Math.max(subscription.acknowledgedSequence, receivedSequence);
       subscription.hasGap = status.hasGap(actor);
@@ -105,12 +106,16 @@ final class StreamSender {
   }
 
   /** Returns whether sealed deltas were waiting for the window. */
-  boolean receiveAcknowledgment(Acknowledgment acknowledgment) {
+  boolean receiveAcknowledgment(TimedAcknowledgment timed) {
+    Acknowledgment acknowledgment = timed.content();
     Subscription subscription = subscriptions.get(acknowledgment.actor());
     if (subscription == null || subscription.subscriptionId != acknowledgment.subscriptionId()) {
       return false;
     }
-    subscription.window.acknowledge(acknowledgment.sequence());
+    subscription.window.acknowledgeWithEstimate(
+        acknowledgment.sequence(),
+        TimeUnit.MICROSECONDS.toNanos(timed.holdMicros())
+            + environment.scheduler().estimateExchangeDelayNanos());
     subscription.acknowledgedSequence =
         Math.max(subscription.acknowledgedSequence, acknowledgment.sequence());
     if (subscription.sentSequence >= subscription.sealedSequence) {
@@ -141,8 +146,13 @@ final class StreamSender {
     long shareBytes = SHARE_TO_MIN_WINDOW_RATIO * minBytes;
     long maxBytes =
         Math.max(shareBytes, (long) BUSY_CHUNK_COUNT * environment.tuning().chunkBytes());
-    return new SendWindow(environment.clock(), TARGET_DELAY, minBytes, shareBytes, maxBytes)
-        .openFlow();
+    var window = new SendWindow(environment.clock(), TARGET_DELAY, minBytes, shareBytes, maxBytes);
+    SendWindow.Flow flow = window.openFlow();
+    // After a cut, the subscriptions of all partitions start together, each with a backlog.
+    if (!link.isReconnecting()) {
+      window.openToIdleSize();
+    }
+    return flow;
   }
 
   private void sendBatches(

@@ -36,6 +36,46 @@ final class SendWindowTest implements Clock {
   }
 
   @Test
+  void queueingDelayRemovesTheUnusedPartOfTheWindow() {
+    SendWindow.Flow flow = window.openFlow();
+    runRoundTrips(flow, 80);
+    flow.recordTransmission(nowNanos, 8 * MIN_BYTES);
+    nowNanos += Duration.ofMillis(200).toNanos();
+
+    flow.acknowledge(nowNanos, 0);
+
+    assertThat(flow.getAvailableBytes()).isEqualTo(4 * MIN_BYTES);
+  }
+
+  @Test
+  void delayInTheShardsKeepsTheWindowOpen() {
+    SendWindow.Flow flow = window.openFlow();
+    runRoundTrips(flow, 80);
+    runHeldRoundTrips(flow, 580, 500);
+
+    assertThat(flow.getAvailableBytes()).isEqualTo(MAX_BYTES);
+  }
+
+  @Test
+  void queueOnTheLinkShrinksTheWindowBesideADelayInTheShards() {
+    SendWindow.Flow flow = window.openFlow();
+    runRoundTrips(flow, 80);
+    runHeldRoundTrips(flow, 300, 100);
+
+    assertThat(flow.getAvailableBytes()).isEqualTo(MIN_BYTES);
+  }
+
+  @Test
+  void overestimatedHoldDoesNotMakeThePathLookCongested() {
+    SendWindow.Flow flow = window.openFlow();
+    runRoundTrips(flow, 200);
+    runHeldRoundTrips(flow, 200, 210);
+    runRoundTrips(flow, 200);
+
+    assertThat(flow.getAvailableBytes()).isEqualTo(MAX_BYTES);
+  }
+
+  @Test
   void windowRecoversOnALongerPath() {
     SendWindow.Flow flow = window.openFlow();
     runRoundTrips(flow, 80);
@@ -53,7 +93,7 @@ final class SendWindowTest implements Clock {
     assertThat(flow.getAvailableBytes()).isEqualTo(MAX_BYTES);
 
     for (int index = 0; index < 30; index++) {
-      flow.acknowledge(nowNanos);
+      flow.acknowledge(nowNanos, 0);
     }
     assertThat(flow.getAvailableBytes()).isEqualTo(maxIdleBytes);
   }
@@ -81,11 +121,19 @@ final class SendWindowTest implements Clock {
     return 0;
   }
 
+  private void runHeldRoundTrips(SendWindow.Flow flow, int roundTripMillis, int holdMillis) {
+    for (int index = 0; index < 15; index++) {
+      flow.recordTransmission(nowNanos, (int) flow.getAvailableBytes());
+      nowNanos += Duration.ofMillis(roundTripMillis).toNanos();
+      flow.acknowledgeWithEstimate(nowNanos, Duration.ofMillis(holdMillis).toNanos());
+    }
+  }
+
   private void runRoundTrips(SendWindow.Flow flow, int roundTripMillis) {
     for (int index = 0; index < 30; index++) {
       flow.recordTransmission(nowNanos, (int) flow.getAvailableBytes());
       nowNanos += Duration.ofMillis(roundTripMillis).toNanos();
-      flow.acknowledge(nowNanos);
+      flow.acknowledge(nowNanos, 0);
     }
   }
 }
