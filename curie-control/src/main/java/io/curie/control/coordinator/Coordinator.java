@@ -53,6 +53,7 @@ public final class Coordinator {
   private final List<SiteLink> links = new ArrayList<>();
   private final InSyncSites inSyncSites;
   private final ProgressTable progress;
+  private final EpochPace pace;
   private final StallDetector stalls;
   private final NodeTracker nodes;
   private final WeightController weights;
@@ -82,8 +83,6 @@ public final class Coordinator {
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
-  private long proposalNanos;
-  private Duration grantDuration = EpochPace.MIN_GRANT_DURATION;
   private long weightRound;
   private long tickCount;
 
@@ -100,6 +99,7 @@ public final class Coordinator {
     inSyncSites = new InSyncSites(environment.clock(), links);
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
+    pace = new EpochPace(environment.clock());
     stalls = new StallDetector(environment.clock(), progress, links, inSyncSites);
     nodes = new NodeTracker(environment, services.directory());
     outages = new OutageDetector(environment, nodes, progress);
@@ -246,7 +246,7 @@ public final class Coordinator {
     // A shard that missed the announcement would never release the epoch.
     boolean isReleaseLate =
         getNowNanos() - announcementNanos
-                >= grantDuration.plus(EpochPace.MIN_GRANT_DURATION).toNanos()
+                >= pace.getReleaseTimeout().toNanos()
             && !progress.isReleased(state.getEpoch().number());
     if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());
@@ -315,7 +315,7 @@ public final class Coordinator {
       group.propose(idleTimes.toBytes(), null);
     }
     StartEpoch command = planner.planEpoch();
-    updateGrantDuration(command.epoch());
+    planGrants(command.epoch());
     isEpochInFlight = true;
     nextIdleEpochNanos = getNowNanos() + MAX_EPOCH_NANOS;
     group.propose(
@@ -329,17 +329,17 @@ public final class Coordinator {
   }
 
   /** A catch-up takes several epochs per round, so those stay short. */
-  private void updateGrantDuration(Epoch next) {
-    long turnoverNanos = getNowNanos() - proposalNanos - grantDuration.toNanos();
-    proposalNanos = getNowNanos();
-    grantDuration =
-        !isEstablished || next.catchUp() != null || next.hasTransferPins()
-            ? EpochPace.MIN_GRANT_DURATION
-            : EpochPace.getGrantDuration(
-                environment.tuning(),
-                state.getLayout().nodes().size() * environment.cluster().shardCount(),
-                progress.countPartitionsWithWork(),
-                turnoverNanos);
+  private void planGrants(Epoch next) {
+    if (!isEstablished || next.catchUp() != null || next.hasTransferPins()) {
+      pace.planShortGrants();
+    } else {
+      pace.planGrants(
+          EpochPace.getEconomicGrant(
+              environment.tuning().statusesPerRound(),
+              state.getLayout().nodes().size() * environment.cluster().shardCount(),
+              progress.countPartitionsWithWork()),
+ weights.getMedianDelay());
+    }
   }
 
   private void distributeEpoch(Epoch committed) {
@@ -409,6 +409,7 @@ public final class Coordinator {
     }
     isAnnouncementDue = false;
     announcementNanos = getNowNanos();
+    pace.recordAnnouncement(published.number());
     SiteLayout layout = state.getLayout();
     boolean hasAllTerms = announcementNanos >= allTermsDueNanos;
     if (hasAllTerms) {
@@ -417,7 +418,7 @@ public final class Coordinator {
     var announcement =
         new Announcement(
             published,
-            grantDuration.toMillis(),
+            /* grantMillis= */ 0,
             hasAllTerms ? state.getTerms() : state.getTerms().dropBefore(published.vector()),
             hasAllTerms,
             layout.version(),
@@ -429,7 +430,9 @@ public final class Coordinator {
             listSites(SiteLink::hasDiverged),
             catchUpPlanner.selectRelaySites(),
             clocks.findSiteMillis(layout.nodes().size()));
-    nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
+    for (Address shard : nodes.listShards(layout)) {
+      environment.network().send(shard, announcement.withGrant(pace.getGrantDuration(shard)));
+    }
   }
 
   private boolean mayStartStreams(SiteLink link) {
@@ -466,8 +469,9 @@ public final class Coordinator {
     boolean wasReleased = progress.isReleased(epochNumber);
     boolean hasWork = false;
     for (PartitionProgress partitionProgress : report.progress()) {
-      progress.recordProgress(partitionProgress);
-
+      if (progress.recordProgress(partitionProgress)) {
+        pace.recordRelease(source, partitionProgress.releasedEpoch());
+      }
       hasWork |= partitionProgress.hasWork();
       if (partitionProgress.branches().divergedActors().contains(layout.actor())) {
         markRolledBack();

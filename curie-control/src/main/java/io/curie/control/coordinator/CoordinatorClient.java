@@ -20,11 +20,16 @@ public final class CoordinatorClient {
 
   private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** The parts of a partition's progress whose changes are reported at once. */
+  private record UrgentProgress(long releasedEpoch, List<Integer> divergedActors) {}
+
   private final Environment environment;
   private final SiteDirectory directory;
   private final GrantTimer grantTimer;
   private final Runnable expeditedReport;
   private final Map<Integer, PartitionProgress> unsentProgress = new TreeMap<>();
+
+  private final Map<Integer, UrgentProgress> urgentProgress = new TreeMap<>();
 
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
@@ -47,14 +52,17 @@ public final class CoordinatorClient {
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
   private boolean isReportScheduled;
 
+  /** Whether anything has changed since the last report. */
+  private boolean isReportDue;
+
   public CoordinatorClient(
       Environment environment, SiteDirectory directory, GrantTimer grantTimer) {
     this.environment = environment;
     this.directory = directory;
     this.grantTimer = grantTimer;
-    expeditedReport = environment.scheduler().createTrigger(this::sendReport);
+    expeditedReport = environment.scheduler().createTrigger(this::sendDueReport);
     // Deferred, so that the report carries the leaders' releases.
-    grantTimer.addListener(() -> environment.scheduler().defer(this::startReportTimer));
+    grantTimer.addListener(() -> environment.scheduler().defer(this::scheduleReport));
   }
 
   public void setCoordinatorNode(int node) {
@@ -79,16 +87,19 @@ public final class CoordinatorClient {
 
   public void reportProgress(PartitionProgress progress) {
     unsentProgress.put(progress.partition(), progress);
-    if (progress.branches().divergedActors().isEmpty()) {
+    // The next epoch may be waiting only for this release. And the coordinator exchanges epochs
+    // with another branch until it learns of the divergence.
+    var urgent = new UrgentProgress(progress.releasedEpoch(), progress.branches().divergedActors());
+    if (urgent.equals(urgentProgress.put(progress.partition(), urgent))) {
       scheduleReport();
     } else {
-      // The coordinator exchanges epochs with the other branch until it has this report.
-      startReportTimer();
+      expediteReport();
     }
   }
 
   /** Sends a report at the end of this batch of events, however recent the last one is. */
   public void expediteReport() {
+    isReportDue = true;
     expeditedReport.run();
   }
 
@@ -143,8 +154,9 @@ public final class CoordinatorClient {
     beyondLogNodeIds = newBeyondLogNodeIds;
     isDiskFull = !hasDiskSpace;
     isRecovering = hasRecoveringReplica;
-    if (!movedGroups.isEmpty()
-        || environment.clock().getMonotonicNanos() - reportNanos >= HEARTBEAT_INTERVAL_NANOS) {
+    if (environment.clock().getMonotonicNanos() - reportNanos >= HEARTBEAT_INTERVAL_NANOS) {
+      expediteReport();
+    } else if (!movedGroups.isEmpty()) {
       scheduleReport();
     }
   }
@@ -159,13 +171,8 @@ public final class CoordinatorClient {
    * The coordinator answers a report from an outdated shard with the layout.
    */
   public void scheduleReport() {
-    if (!grantTimer.isRunning()) {
-      startReportTimer();
-    }
-  }
-
-  private void startReportTimer() {
-    if (isReportScheduled) {
+    isReportDue = true;
+    if (isReportScheduled || grantTimer.isRunning()) {
       return;
     }
     isReportScheduled = true;
@@ -182,11 +189,14 @@ public final class CoordinatorClient {
 
   private void sendScheduledReport() {
     isReportScheduled = false;
-    sendReport();
+    if (!grantTimer.isRunning()) {
+      sendDueReport();
+    }
   }
 
-  private void sendReport() {
-    if (coordinatorNode >= 0 && directory.hasLayout()) {
+  private void sendDueReport() {
+    if (isReportDue && coordinatorNode >= 0 && directory.hasLayout()) {
+      isReportDue = false;
       SiteLayout layout = directory.getLayout();
       reportNanos = environment.clock().getMonotonicNanos();
       long wallMillis = environment.clock().getWallMillis();

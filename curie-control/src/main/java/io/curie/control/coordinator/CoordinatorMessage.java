@@ -18,6 +18,7 @@ import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   /**
    * Tells every shard a published epoch, and that the sender is the coordinator.
    *
-   * @param grantMillis the time after which a shard releases {@code epoch}
+   * @param grantMillis the time after which the recipient releases {@code epoch}
    * @param terms the terms of {@code epoch}'s vector, and the earlier ones if {@code hasAllTerms}
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
    * @param downMillisByNode how long each node that is down has been silent
@@ -52,7 +53,24 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<@Signed Integer> divergedSites,
       Map<Integer, Integer> relaySites,
       @Nullable Long siteMillis)
-      implements CoordinatorMessage {}
+      implements CoordinatorMessage {
+    Announcement withGrant(Duration duration) {
+      return new Announcement(
+          epoch,
+          duration.toMillis(),
+          terms,
+          hasAllTerms,
+          layoutVersion,
+          leaderHints,
+          downMillisByNode,
+          health,
+          reducedWeights,
+          connectedSites,
+          divergedSites,
+          relaySites,
+          siteMillis);
+    }
+  }
 
   /**
    * A shard's heartbeat, with the progress of the partitions that it leads.

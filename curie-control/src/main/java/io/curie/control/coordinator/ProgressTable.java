@@ -51,11 +51,13 @@ final class ProgressTable {
     admissibleEpochs = createEmptyVectors();
   }
 
-  void recordProgress(PartitionProgress progress) {
+  /** Returns whether {@code progress} releases an epoch that its partition had not released. */
+  boolean recordProgress(PartitionProgress progress) {
     int partition = progress.partition();
     if (progress.term() < terms[partition]) {
-      return;
+      return false;
     }
+    boolean isNewRelease = progress.releasedEpoch() > releasedEpochs[partition];
     if (progress.term() > terms[partition]) {
       terms[partition] = progress.term();
       admissibleEpochs[partition] = VersionVector.EMPTY;
@@ -70,6 +72,7 @@ final class ProgressTable {
           matchedEpochs.computeIfAbsent(match.peerActor(), _ -> createEmptyVectors());
       vectors[partition] = vectors[partition].max(match.epochs());
     }
+    return isNewRelease;
   }
 
   /**

@@ -7,6 +7,7 @@ import io.curie.control.api.SiteLayout;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -186,6 +187,12 @@ final class WeightController {
       shard.laggingNodeIds = laggingNodeIds;
       shard.silentRoundCount = 0;
     }
+  }
+
+  /** Returns the median of the delays that the shards have last reported. */
+  Duration getMedianDelay() {
+    long[] delays = shards.values().stream().mapToLong(shard -> shard.delayMicros).sorted().toArray();
+    return delays.length == 0 ? Duration.ZERO : Duration.of(delays[delays.length / 2], ChronoUnit.MICROS);
   }
 
   /** Records that the site is receiving or writing back a catch-up. */
