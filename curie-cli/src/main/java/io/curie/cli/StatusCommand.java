@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Print a site's nodes, partitions and replication state.")
 final class StatusCommand extends SiteCommand {
   private static final String UNKNOWN = "-";
+  private static final long MAX_IDLE_LAG_MILLIS = 2500;
 
   @Option(names = "--json", description = "Print the document of GET /v1/status.")
   private boolean json;
@@ -196,11 +197,25 @@ final class StatusCommand extends SiteCommand {
                   : " (" + getText(peer, "availability") + ")"),
           lagMillis.isNumber()
               ? String.format(Locale.ROOT, "%.1f s", lagMillis.asDouble() / 1000)
+                  + (lagMillis.asLong() > MAX_IDLE_LAG_MILLIS ? describeSlowestStage(peer) : "")
               : UNKNOWN,
           getText(peer, "backlog_epochs"),
           describeCatchUp(peer));
     }
     return table;
+  }
+
+  private static String describeSlowestStage(JsonNode peer) {
+    return peer.path("lag_stages")
+        .valueStream()
+        .filter(stage -> stage.path("stage").equals(peer.path("slowest_stage")))
+        .map(
+            stage ->
+                " (to be %s%s)"
+                    .formatted(
+                        getText(stage, "stage"),
+                        stage.hasNonNull("node") ? " on node " + getText(stage, "node") : ""))
+        .collect(Collectors.joining());
   }
 
   private static String describeCatchUp(JsonNode peer) {

@@ -12,6 +12,7 @@ import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.StageFrontier;
 import io.curie.control.coordinator.AdminClient;
 import io.curie.control.coordinator.AnnouncedTerms;
 import io.curie.control.coordinator.ControlReplica;
@@ -21,6 +22,7 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
+import io.curie.control.coordinator.CoordinatorMessage.LagReport;
 import io.curie.control.coordinator.CoordinatorMessage.NodeProbe;
 import io.curie.control.coordinator.CoordinatorMessage.SiteVersion;
 import io.curie.control.coordinator.CoordinatorMessage.TermReply;
@@ -249,8 +251,10 @@ public final class ControlPlane implements EpochService {
   }
 
   @Override
-  public void expediteReport() {
-    coordinatorClient.expediteReport();
+  public void reportFrontiers(List<StageFrontier> frontiers) {
+    if (environment.isSiteAtLeast(FormatVersion.V6)) {
+      coordinatorClient.send(new LagReport(frontiers));
+    }
   }
 
   public void receive(Address source, ControlMessage message) {

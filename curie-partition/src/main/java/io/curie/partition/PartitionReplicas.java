@@ -2,6 +2,8 @@ package io.curie.partition;
 
 import com.google.common.collect.Maps;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.LagStage;
+import io.curie.control.api.StageFrontier;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
@@ -32,12 +34,15 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.UnreadableFileException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -46,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 /** The partition replicas of one shard. */
 public final class PartitionReplicas implements Partitions, Maintenance, Purger.Replicas {
   private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(200);
+  private static final Duration FRONTIER_PERIOD = Duration.ofSeconds(1);
 
   /** A status goes to any node, from there to a replica, and from there to the leader. */
   private static final int MAX_HOP_COUNT = 2;
@@ -96,6 +102,31 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         .environment()
         .scheduler()
         .repeat(HEARTBEAT_PERIOD, () -> runPeriodicTasks(purgeListener));
+    services.environment().scheduler().repeat(FRONTIER_PERIOD, this::reportFrontiers);
+  }
+
+  private void reportFrontiers() {
+    record ActorStage(int actor, LagStage stage) {}
+    Epoch latest = services.epochs().getLatestEpoch();
+    Map<ActorStage, StageFrontier> slowest = new LinkedHashMap<>();
+    for (PartitionReplica replica : replicas.values()) {
+      PartitionLeader leader = replica.getLeadership().findLeader();
+      if (leader == null || latest == null) {
+        continue;
+      }
+      for (StageFrontier frontier : leader.listFrontiers()) {
+        if (frontier.actor() != latest.actor()
+            && !latest.closedActors().contains(frontier.actor())) {
+          slowest.merge(
+              new ActorStage(frontier.actor(), frontier.stage()),
+              frontier,
+              BinaryOperator.minBy(Comparator.comparingLong(StageFrontier::epoch)));
+        }
+      }
+    }
+    if (!slowest.isEmpty()) {
+      services.epochs().reportFrontiers(List.copyOf(slowest.values()));
+    }
   }
 
   private void runPeriodicTasks(Consumer<Boolean> purgeListener) {

@@ -48,6 +48,8 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
       case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
       case CoordinatorMessage.ShardReport report ->
           isLocal && report.progress().stream().allMatch(item -> isPartition(item.partition()));
+      case CoordinatorMessage.LagReport report ->
+          isLocal && report.frontiers().stream().allMatch(item -> isPartition(item.partition()));
       case CoordinatorMessage.Announcement announcement ->
           isLocal
               && announcement.health().unavailablePartitions().stream().allMatch(this::isPartition);

@@ -61,6 +61,6 @@ public interface EpochService {
    */
   void reportProgress(PartitionProgress progress);
 
-  /** Sends the reported progress now, because the next epoch may be waiting only for it. */
-  default void expediteReport() {}
+  /** Tells the coordinator how far the shard's slowest leaders have come, for the status. */
+  default void reportFrontiers(List<StageFrontier> frontiers) {}
 }

@@ -12,6 +12,7 @@ import io.curie.control.coordinator.ControlCommand.StartEpoch;
 import io.curie.control.coordinator.ControlReplica.Services;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.coordinator.CoordinatorMessage.LagReport;
 import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
@@ -55,6 +56,7 @@ public final class Coordinator {
   private final ProgressTable progress;
   private final EpochPace pace;
   private final StallDetector stalls;
+  private final LagTracker lags;
   private final NodeTracker nodes;
   private final WeightController weights;
   private final OutageDetector outages;
@@ -101,6 +103,7 @@ public final class Coordinator {
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     pace = new EpochPace(environment.clock());
     stalls = new StallDetector(environment.clock(), progress, links, inSyncSites);
+    lags = new LagTracker(environment.clock(), state, received, progress, links);
     nodes = new NodeTracker(environment, services.directory());
     outages = new OutageDetector(environment, nodes, progress);
     clocks = new ClockSamples(environment.clock());
@@ -201,6 +204,8 @@ public final class Coordinator {
     }
     if (message instanceof ShardReport report) {
       receiveReport(source, report);
+    } else if (message instanceof LagReport report) {
+      lags.recordFrontiers(source, report.frontiers());
     } else if (message instanceof PeerUpdate update) {
       links.stream()
           .filter(link -> link.getSite() == update.getSite())
@@ -236,6 +241,7 @@ public final class Coordinator {
       layoutManager.rebalance();
       sendLayoutToDownShards();
       stalls.updateStalls(state.getEpoch());
+      lags.sampleLags();
       catchUpLogger.recordFullSyncs(FullSyncStatus.sum(progress.listCurrent()));
     }
     if (state.isRolledBack()) {
@@ -245,8 +251,7 @@ public final class Coordinator {
     proposeEpochIfDue();
     // A shard that missed the announcement would never release the epoch.
     boolean isReleaseLate =
-        getNowNanos() - announcementNanos
-                >= pace.getReleaseTimeout().toNanos()
+        getNowNanos() - announcementNanos >= pace.getReleaseTimeout().toNanos()
             && !progress.isReleased(state.getEpoch().number());
     if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());
@@ -566,6 +571,7 @@ public final class Coordinator {
             progress.listCurrent(),
             links,
             stalls.getStalls(),
+            lags.measureLags(),
             health,
             returnTracker,
             asOfPlanner,

@@ -98,7 +98,7 @@ public final class CoordinatorClient {
   }
 
   /** Sends a report at the end of this batch of events, however recent the last one is. */
-  public void expediteReport() {
+  private void expediteReport() {
     isReportDue = true;
     expeditedReport.run();
   }

@@ -8,6 +8,7 @@ import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteHealth;
+import io.curie.control.api.StageFrontier;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
@@ -109,6 +110,11 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long wallMillis,
       boolean isClockConfirmed)
       implements CoordinatorMessage {}
+
+  /** For each stage and remote actor, the slowest of the partitions that a shard leads. */
+  @Tag(45)
+  @Since(FormatVersion.V6)
+  record LagReport(List<StageFrontier> frontiers) implements CoordinatorMessage {}
 
   /**
    * An administrative operation. All of them are idempotent.

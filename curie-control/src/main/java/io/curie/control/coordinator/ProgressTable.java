@@ -8,6 +8,7 @@ import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class ProgressTable {
   private final @Nullable PartitionProgress[] reports;
   private final long[] reportNanos;
   private final long[] releasedEpochs;
+  private final long[] releaseNanos;
 
   private final long[] terms;
 
@@ -48,6 +50,7 @@ final class ProgressTable {
     reportNanos = new long[partitionCount];
     terms = new long[partitionCount];
     releasedEpochs = new long[partitionCount];
+    releaseNanos = new long[partitionCount];
     admissibleEpochs = createEmptyVectors();
   }
 
@@ -65,6 +68,9 @@ final class ProgressTable {
     reports[partition] = progress;
     releasedEpochs[partition] = Math.max(releasedEpochs[partition], progress.releasedEpoch());
     reportNanos[partition] = clock.getMonotonicNanos();
+    if (isNewRelease) {
+      releaseNanos[partition] = reportNanos[partition];
+    }
     admissibleEpochs[partition] = admissibleEpochs[partition].max(progress.admissibleEpochs());
     catalogChanges.addAll(progress.catalogChanges());
     for (PeerMatch match : progress.branches().peerMatches()) {
@@ -89,6 +95,20 @@ final class ProgressTable {
       minimum = minimum.min(staged);
     }
     return minimum;
+  }
+
+  /**
+   * Returns the partition that offers the least of {@code actor}, and among those the one that
+   * releases last.
+   */
+  int findSlowestPartition(int actor) {
+    return IntStream.range(0, reports.length)
+        .boxed()
+        .min(
+            Comparator.<Integer>comparingLong(partition -> admissibleEpochs[partition].get(actor))
+                .thenComparingLong(partition -> releasedEpochs[partition])
+                .thenComparingLong(partition -> -releaseNanos[partition]))
+        .orElseThrow();
   }
 
   /** Forgets the changes of the system table that the committed vector {@code admitted} covers. */

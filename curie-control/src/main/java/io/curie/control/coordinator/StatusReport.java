@@ -10,6 +10,8 @@ import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteHealth;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TransferSize;
+import io.curie.control.coordinator.LagTracker.SiteLag;
+import io.curie.control.coordinator.LagTracker.StageLag;
 import io.curie.control.coordinator.StallDetector.Stall;
 import io.curie.control.layout.Placement;
 import io.curie.crdt.Actor;
@@ -44,6 +46,7 @@ final class StatusReport {
       List<PartitionProgress> progress,
       List<SiteLink> links,
       Map<Integer, Stall> stallsBySite,
+      Map<Integer, SiteLag> lagsBySite,
       SiteHealth health,
       ReturnTracker returnTracker,
       AsOfPlanner asOfPlanner,
@@ -164,6 +167,14 @@ final class StatusReport {
       warnings.addAll(
           StatusWarnings.listWarnings(
               environment.cluster(), layout, view.nodes().getHostStatuses(layout), view.links()));
+      view.lagsBySite()
+          .forEach(
+              (site, lag) -> {
+                if (lag.isPersistent()) {
+                  warnings.add(
+                      StatusWarnings.createLagWarning(getSiteName(site), lag, view.nodes()));
+                }
+              });
     }
     boolean lacksMajority = view == null || !view.health().unavailablePartitions().isEmpty();
     if (lacksMajority && !isSalvaged && !recoveringNodeIds.isEmpty()) {
@@ -189,6 +200,7 @@ final class StatusReport {
     boolean isHealthy =
         layout != null
             && view.stallsBySite().isEmpty()
+            && view.lagsBySite().values().stream().noneMatch(SiteLag::isPersistent)
             && view.health().unavailablePartitions().isEmpty()
             && view.links().stream().noneMatch(StatusReport::hasOutage)
             && divergedNodeIds.isEmpty()
@@ -338,6 +350,14 @@ final class StatusReport {
     description.put(
         "lag_ms",
         asOfMillis == 0 ? null : Math.max(0, environment.clock().getWallMillis() - asOfMillis));
+    SiteLag lag = view == null ? null : view.lagsBySite().get(site);
+    description.put(
+        "lag_stages",
+        view == null || lag == null
+            ? null
+            : lag.stages().stream().map(stage -> describeStage(view, stage)).toList());
+    description.put(
+        "slowest_stage", lag == null ? null : lag.findSlowestStage().stage().getWireName());
     description.put(
         "backlog_epochs",
         update == null || epoch == null
@@ -360,6 +380,16 @@ final class StatusReport {
     description.put(
         "catch_up",
         catchUp == null || catchUp.sourceSite() != site ? null : describeCatchUp(catchUp));
+    return description;
+  }
+
+  private static Map<String, @Nullable Object> describeStage(CoordinatorView view, StageLag lag) {
+    Map<String, @Nullable Object> description = new LinkedHashMap<>();
+    description.put("stage", lag.stage().getWireName());
+    description.put("lag_ms", lag.millis());
+    description.put("partition", lag.partition());
+    description.put(
+        "node", lag.partition() == null ? null : view.nodes().getLeaderNode(lag.partition()));
     return description;
   }
 

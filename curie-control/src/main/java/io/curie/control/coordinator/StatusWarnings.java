@@ -2,6 +2,8 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.HostStatus;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.LagTracker.SiteLag;
+import io.curie.control.coordinator.LagTracker.StageLag;
 import io.curie.control.layout.PlacementRisks;
 import io.curie.control.layout.PlacementRisks.Shortage;
 import io.curie.runtime.ClusterConfig;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** The status document's {@code warnings}: conditions that fail no request yet. */
@@ -83,6 +86,21 @@ final class StatusWarnings {
         "recovery_waits",
         "The nodes %s wait for their peers, and a majority is missing. Start the nodes that are down. If that is impossible, and a waiting node was only rebooted and never restored from an image or cloned, create the file disk-not-restored in its data directory."
             .formatted(nodeIds));
+  }
+
+  static Map<String, String> createLagWarning(String siteName, SiteLag lag, NodeTracker nodes) {
+    StageLag slowest = lag.findSlowestStage();
+    return createWarning(
+        "replication_lag",
+        "The changes of %s are %d s behind, and the lag is not falling. They wait longest to be %s, %s."
+            .formatted(
+                siteName,
+                TimeUnit.MILLISECONDS.toSeconds(lag.getVisibleMillis()),
+                slowest.stage().getWireName(),
+                slowest.partition() == null
+                    ? "so check the status of " + siteName
+                    : "in partition %d, which node %d leads"
+                        .formatted(slowest.partition(), nodes.getLeaderNode(slowest.partition()))));
   }
 
   private static Map<String, String> createWarning(String code, String message) {

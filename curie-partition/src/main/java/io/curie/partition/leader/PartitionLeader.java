@@ -1,6 +1,7 @@
 package io.curie.partition.leader;
 
 import io.curie.control.api.Epoch;
+import io.curie.control.api.StageFrontier;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
@@ -228,6 +229,11 @@ public final class PartitionLeader {
     update.run();
   }
 
+  /** Returns how far each remote actor's epochs have come in this partition. */
+  public List<StageFrontier> listFrontiers() {
+    return reporter.listFrontiers();
+  }
+
   /** Returns the epoch whose grant this leader holds, or 0. */
   public long getGrantedEpoch() {
     return grant.isHeld() ? latestEpoch.number() : 0;
@@ -339,6 +345,7 @@ public final class PartitionLeader {
     }
     catchUp.update(latestEpoch);
     streams.flush();
+    reporter.recordMerges(latestEpoch);
     // No epoch can start before the release, but a divergence must stop the merging at once.
     if (isReleased() || !branchMatcher.listDivergedActors().isEmpty()) {
       reporter.reportProgress(latestEpoch);

@@ -3,7 +3,9 @@ package io.curie.partition.leader;
 import io.curie.control.api.BranchProgress;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
+import io.curie.control.api.LagStage;
 import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.StageFrontier;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.partition.epoch.CatalogChangeTracker;
@@ -35,6 +37,9 @@ final class ProgressReporter {
   private final CatalogChangeTracker catalogChanges;
   private @Nullable PartitionProgress reportedProgress;
   private boolean isReleaseWithheld;
+
+  /** The vector of the last epoch whose admission was seen to be completely merged. */
+  private VersionVector mergedEpochs = VersionVector.EMPTY;
 
   ProgressReporter(
       EpochService epochs,
@@ -83,10 +88,25 @@ final class ProgressReporter {
       reportedProgress = progress;
       epochs.reportProgress(progress);
     }
-    if (isReleaseWithheld && !epochHolds.isWithholdingRelease()) {
-      epochs.expediteReport();
-    }
     isReleaseWithheld = epochHolds.isWithholdingRelease();
+  }
+
+  /** Must be called whenever an admission may have ended. */
+  void recordMerges(Epoch latestEpoch) {
+    if (!isMerging(latestEpoch)) {
+      mergedEpochs = latestEpoch.vector();
+    }
+  }
+
+  /** Returns how far each remote actor's epochs have come in this partition. */
+  List<StageFrontier> listFrontiers() {
+    List<StageFrontier> frontiers = streams.listFrontiers();
+    for (int index = 0; index < mergedEpochs.size(); index++) {
+      int actor = mergedEpochs.getActor(index);
+      frontiers.add(
+          new StageFrontier(LagStage.MERGED, actor, mergedEpochs.get(actor), group.getId()));
+    }
+    return frontiers;
   }
 
   /** Returns whether this leader has sealed every epoch that its predecessors' reports affected. */
@@ -94,14 +114,16 @@ final class ProgressReporter {
     return grant.followsOwnRelease(sealer.getConfirmedEpoch());
   }
 
+  private boolean isMerging(Epoch latestEpoch) {
+    return state.hasUnfinishedCommand() || state.isChangedBy(latestEpoch);
+  }
+
   private PartitionProgress getProgress(Epoch latestEpoch) {
     VersionVector windowEpochs = streams.pollAdmissibleEpochs(latestEpoch);
     // A further admission would make every later entry wait for the rest of the running one.
     // A new leader would also combine it with one that is not in the log yet.
     VersionVector admissibleEpochs =
-        proposals.pollAdmissionDelay()
-                || state.hasUnfinishedCommand()
-                || state.isChangedBy(latestEpoch)
+        proposals.pollAdmissionDelay() || isMerging(latestEpoch)
             ? VersionVector.EMPTY
             : windowEpochs;
     boolean hasWork =

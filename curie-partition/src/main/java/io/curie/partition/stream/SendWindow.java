@@ -66,8 +66,8 @@ public final class SendWindow {
     }
 
     /**
-     * As above, if the two shards have added up to {@code maxHoldNanos}. That never lowers the least
-     * round trip, or later samples would look like a queue.
+     * As above, if the two shards have added up to {@code maxHoldNanos}. That never lowers the
+     * least round trip, or later samples would look like a queue.
      */
     void acknowledgeWithEstimate(long sequence, long maxHoldNanos) {
       long ignoredNanos = getIgnoredNanos(maxHoldNanos);

@@ -4,7 +4,9 @@ import com.google.common.collect.Iterables;
 import io.curie.control.api.BranchProgress;
 import io.curie.control.api.BranchProgress.PeerMatch;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.LagStage;
 import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.StageFrontier;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.history.HistoryIndex;
 import io.curie.partition.history.HistoryView;
@@ -238,6 +240,13 @@ public final class StreamExchange {
       }
     }
     return matches;
+  }
+
+  /** Returns a new list with the stages of each remote actor up to {@link LagStage#STAGED}. */
+  public List<StageFrontier> listFrontiers() {
+    List<StageFrontier> frontiers = new ArrayList<>();
+    receivers.values().forEach(receiver -> frontiers.addAll(receiver.listFrontiers(partition)));
+    return frontiers;
   }
 
   /** Returns whether a new epoch is likely to admit staged deltas. */

@@ -1,6 +1,8 @@
 package io.curie.partition.stream;
 
 import io.curie.control.api.Epoch;
+import io.curie.control.api.LagStage;
+import io.curie.control.api.StageFrontier;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.protocol.ByteReader;
@@ -136,6 +138,16 @@ final class StreamReceiver {
       sealedEpoch = Math.max(sealedEpoch, deltas.getEpoch(actor, stagedSequence) - 1);
     }
     return sealedEpoch;
+  }
+
+  List<StageFrontier> listFrontiers(int partition) {
+    long stagedEpoch = getSealedEpoch();
+    long sentEpoch = Math.max(stagedEpoch, proposedSequence >= pendingSequence ? pendingEpoch : 0);
+    long sourceEpoch = Math.max(pendingEpoch, source == null ? 0 : source.getSealedEpoch(actor));
+    return List.of(
+        new StageFrontier(LagStage.SEALED, actor, Math.max(sentEpoch, sourceEpoch), partition),
+        new StageFrontier(LagStage.SENT, actor, sentEpoch, partition),
+        new StageFrontier(LagStage.STAGED, actor, stagedEpoch, partition));
   }
 
   /** Returns the last sealed epoch that has the same deltas as in the actor's own site. */

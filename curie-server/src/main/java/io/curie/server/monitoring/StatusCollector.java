@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class StatusCollector implements MultiCollector {
   private static final double MILLIS_PER_SECOND = 1000;
   private static final List<String> WARNING_CODES =
-      List.of("zone_loss", "rebuild_space", "release_mismatch", "incompatible_release");
+      List.of(
+          "zone_loss",
+          "rebuild_space",
+          "release_mismatch",
+          "incompatible_release",
+          "replication_lag");
 
   private final Supplier<Value> statusSource;
 
@@ -32,10 +38,43 @@ final class StatusCollector implements MultiCollector {
     Value status = statusSource.get();
     List<Value> peers = listElements(status, "peers");
     return new MetricSnapshots(
-        Stream.concat(
-                createOperationGauges(status, peers).stream(),
-                createReplicationGauges(status, peers).stream())
+        Stream.of(
+                createOperationGauges(status, peers),
+                createReplicationGauges(status, peers),
+                createStageGauges(peers))
+            .flatMap(MetricSnapshots::stream)
             .toList());
+  }
+
+  private static MetricSnapshots createStageGauges(List<Value> peers) {
+    record PeerStage(Labels labels, Value stage) {}
+    List<PeerStage> stages = new ArrayList<>();
+    for (Value peer : peers) {
+      for (Value stage : listElements(peer, "lag_stages")) {
+        Labels labels =
+            Labels.of("peer_site", findText(peer, "site"), "stage", findText(stage, "stage"));
+        stages.add(new PeerStage(labels, stage));
+      }
+    }
+    return MetricSnapshots.of(
+        createGauge(
+            "replication_stage_lag_seconds",
+            "Age of the peer site's oldest write that has not passed the stage",
+            stages,
+            PeerStage::labels,
+            item -> findNumber(item.stage(), "lag_ms", MILLIS_PER_SECOND)),
+        createGauge(
+            "replication_slowest_partition",
+            "The partition that is furthest behind in the stage",
+            stages,
+            PeerStage::labels,
+            item -> findNumber(item.stage(), "partition", 1)),
+        createGauge(
+            "replication_slowest_node",
+            "The id of the node that leads the slowest partition",
+            stages,
+            PeerStage::labels,
+            item -> findNumber(item.stage(), "node", 1)));
   }
 
   private static MetricSnapshots createOperationGauges(Value status, List<Value> peers) {
