@@ -145,7 +145,7 @@ public final class PartitionLeader {
             proposer);
     reporter =
         new ProgressReporter(
-            services.epochs(),
+            services.epochs(), services.admissionBudget(),
             group,
             state,
             grant,

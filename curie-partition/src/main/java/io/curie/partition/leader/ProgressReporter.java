@@ -16,6 +16,7 @@ import io.curie.partition.heal.CatchUpLeader;
 import io.curie.partition.propose.DelayedCommands;
 import io.curie.partition.propose.ProposalQueue;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.stream.AdmissionBudget;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.protocol.Partitioner;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the coordinator which epoch a leader has released, and which remote epochs it offers. */
 final class ProgressReporter {
   private final EpochService epochs;
+  private final AdmissionBudget budget;
   private final Group<?> group;
   private final PartitionView state;
   private final EpochGrant grant;
@@ -41,8 +43,12 @@ final class ProgressReporter {
   /** The vector of the last epoch whose admission was seen to be completely merged. */
   private VersionVector mergedEpochs = VersionVector.EMPTY;
 
+  /** The applied sequences at a time when no admission was being merged. */
+  private VersionVector mergedSequences = VersionVector.EMPTY;
+
   ProgressReporter(
       EpochService epochs,
+      AdmissionBudget budget,
       Group<?> group,
       PartitionView state,
       EpochGrant grant,
@@ -54,6 +60,7 @@ final class ProgressReporter {
       BranchMatcher branchMatcher,
       CatchUpLeader catchUp) {
     this.epochs = epochs;
+    this.budget = budget;
     this.group = group;
     this.state = state;
     this.grant = grant;
@@ -93,6 +100,9 @@ final class ProgressReporter {
 
   /** Must be called whenever an admission may have ended. */
   void recordMerges(Epoch latestEpoch) {
+    if (!state.hasUnfinishedCommand()) {
+      mergedSequences = state.getDeltas().getAppliedSequences();
+    }
     if (!isMerging(latestEpoch)) {
       mergedEpochs = latestEpoch.vector();
     }
@@ -118,12 +128,23 @@ final class ProgressReporter {
     return state.hasUnfinishedCommand() || state.isChangedBy(latestEpoch);
   }
 
+  /** The next admission, and the writes behind it, then wait only briefly for the running one. */
+  private boolean mayPipelineOffer(Epoch latestEpoch) {
+    if (latestEpoch.catchUp() != null || state.isBetweenEpochs()) {
+      return false;
+    }
+    int actor = latestEpoch.actor();
+    VersionVector admitted = state.getDeltas().findSequences(latestEpoch.vector());
+    return budget.mayPipelineOffer(
+        admitted.with(actor, 0).getSum() - mergedSequences.with(actor, 0).getSum());
+  }
+
   private PartitionProgress getProgress(Epoch latestEpoch) {
     VersionVector windowEpochs = streams.pollAdmissibleEpochs(latestEpoch);
     // A further admission would make every later entry wait for the rest of the running one.
     // A new leader would also combine it with one that is not in the log yet.
     VersionVector admissibleEpochs =
-        proposals.pollAdmissionDelay() || isMerging(latestEpoch)
+        proposals.pollAdmissionDelay() || (isMerging(latestEpoch) && !mayPipelineOffer(latestEpoch))
             ? VersionVector.EMPTY
             : windowEpochs;
     boolean hasWork =

@@ -19,6 +19,9 @@ public final class AdmissionBudget {
   /** The merges of one admission. Queries may use an epoch that is a second old meanwhile. */
   private static final long WINDOW_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** A leader offers further epochs while the shard's unmerged ones need at most this time. */
+  private static final long MAX_PIPELINED_NANOS = Duration.ofMillis(Integer.getInteger("pipe", 200)).toNanos();
+
   /** A window is at most this multiple of the deltas on which the estimate is based. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 4;
 
@@ -45,6 +48,7 @@ public final class AdmissionBudget {
   private long mergedDeltaCount;
   private long mergeNanos;
   private double replicasPerLeader = REPLICAS_PER_LEADER;
+  private int leaderCount = 1;
 
   public AdmissionBudget(Clock clock, Tuning tuning) {
     this.clock = clock;
@@ -69,6 +73,7 @@ public final class AdmissionBudget {
 
   /** Records the shard's replicas. It leads more than a third of them if it relieves slow nodes. */
   public void setReplicaCounts(int replicaCount, int leaderCount) {
+    this.leaderCount = leaderCount;
     replicasPerLeader =
         leaderCount == 0 ? REPLICAS_PER_LEADER : (double) replicaCount / leaderCount;
   }
@@ -93,6 +98,11 @@ public final class AdmissionBudget {
     int actorCount = countCompetingActors();
     long windowNanos = Math.min(WINDOW_NANOS, MAX_EXTRAPOLATION_FACTOR * mergeNanos);
     return new Size(estimateDeltaCount(windowNanos) / actorCount, maxBytes / actorCount);
+  }
+
+  /** Returns whether a leader with {@code unmergedCount} admitted deltas may offer further ones. */
+  public boolean mayPipelineOffer(long unmergedCount) {
+    return unmergedCount * leaderCount < estimateDeltaCount(MAX_PIPELINED_NANOS);
   }
 
   long getMaxBytes() {

@@ -279,7 +279,7 @@ public final class DeltaLog implements DeltaLogView {
     refreshStagedState();
   }
 
-  /** Returns the applied sequences that {@link #admit} would leave. */
+  @Override
   public VersionVector findSequences(VersionVector epochs) {
     VersionVector sequences = appliedSequences;
     for (int index = 0; index < epochs.size(); index++) {

@@ -46,6 +46,9 @@ public interface DeltaLogView {
   /** Returns the last delta of {@code actor} that is applied, or staged within {@code epoch}. */
   long findEpochEnd(int actor, long epoch);
 
+  /** Returns the applied sequences that an admission of {@code epochs} would leave. */
+  VersionVector findSequences(VersionVector epochs);
+
   /** Returns the sequence after which the stream of {@code actor} continues. */
   long getReceivedSequence(int actor);
 
