@@ -26,11 +26,11 @@ final class LagOptions {
   /**
    * The lists have node ids in each of the first {@code faultySites} sites. A stalled node pauses
    * for 100 ms to {@code maxStallMillis}, on average once per {@code stallIntervalMillis}. A cut
-   * separates the first two sites from the others.
+   * separates the first two sites from the others. {@code linkKibibytes} per second pass in each direction between the last two sites.
    */
   private static final String FAULTS =
       "faultySites=5 slow= slowdown=4 stalled= stallIntervalMillis=5000 maxStallMillis=2000 down="
-          + " downSeconds=0 slowDisk= logDelayMillis=200 cutSeconds=0 megabits=0";
+          + " downSeconds=0 slowDisk= logDelayMillis=200 cutSeconds=0 megabits=0 linkKibibytes=0";
 
   private final Map<String, String> valuesByName = new HashMap<>();
 

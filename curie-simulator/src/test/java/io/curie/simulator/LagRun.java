@@ -172,11 +172,26 @@ final class LagRun {
             Duration.ofSeconds(options.getInt("downSeconds")), () -> node.setPaused(false));
       }
     }
+    if (options.getInt("linkKibibytes") > 0) {
+      int lastSite = cluster.getSiteCount() - 1;
+      limitLink(lastSite - 1, lastSite);
+      limitLink(lastSite, lastSite - 1);
+    }
     load.startBulks();
     if (options.getInt("cutSeconds") > 0) {
       Runnable heal = cluster.getNetwork().cut((from, to) -> from.site() < 2 != to.site() < 2);
       events.schedule(Duration.ofSeconds(options.getInt("cutSeconds")), heal);
     }
+  }
+
+  private void limitLink(int sourceSite, int destinationSite) {
+    cluster
+        .getNetwork()
+        .addBottleneck(
+            new Bottleneck(
+                (from, to) -> from.site() == sourceSite && to.site() == destinationSite,
+                Duration.ZERO,
+                1024L * options.getInt("linkKibibytes")));
   }
 
   private void stopFaults() {

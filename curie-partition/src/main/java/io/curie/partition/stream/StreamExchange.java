@@ -172,6 +172,7 @@ public final class StreamExchange {
    */
   public boolean sendHeartbeats(StatusPacer pacer) {
     boolean isDue = pacer.isStatusDue(partition, heartbeatCount++);
+    receivers.values().forEach(receiver -> receiver.compareSources(links));
     selectSources();
     for (PeerLink link : links) {
       link.rotateLookup();
@@ -353,7 +354,9 @@ public final class StreamExchange {
     if (!link.isUsable()
         || sent == null
         || !sent.isInboundLinkUp()
-        || sent.hasAllSeals() != hasAllSeals) {
+        || sent.hasAllSeals() != hasAllSeals
+        || (received.subscriptions().get(localActor) == 0
+            && received.sealedEpochs().get(localActor) > received.admittedEpochs().get(localActor))) {
       return true;
     }
     for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {
@@ -362,10 +365,12 @@ public final class StreamExchange {
       if (subscriptionId != sent.subscriptions().get(actor)) {
         return true;
       }
-      // A relayed epoch is admitted only once the statuses have compared it.
+      // A relayed epoch is admitted only once the statuses have compared it. All partitions must
+      // do so with one site, which is the origin while only some of them avoid its link.
       boolean isRelayed =
-          actor != received.actor()
-              && (subscriptionId != 0 || received.subscriptions().get(actor) != 0);
+          actor == received.actor()
+              ? subscriptionId == 0
+              : subscriptionId != 0 || received.subscriptions().get(actor) != 0;
       if (isRelayed
           && !verifier.getClosedActors().contains(actor)
           && receiver.getValue().getSealedEpoch()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Obtains one remote actor's deltas, from its own site or through a relay, and stages them. */
@@ -30,7 +31,7 @@ final class StreamReceiver {
   private static final long FENCE_TIMEOUT_NANOS = 2 * SOURCE_TIMEOUT_NANOS;
 
   /** A source that is further ahead than this is sending a backlog. */
-  private static final int MAX_LIVE_EPOCH_COUNT = 4;
+  static final int MAX_LIVE_EPOCH_COUNT = 4;
 
   /** A run that ends at {@code lastSequence} has delayed its sender since {@code startNanos}. */
   private record Hold(long lastSequence, long startNanos) {}
@@ -40,6 +41,7 @@ final class StreamReceiver {
   private final DeltaLogView deltas;
   private final ObjLongConsumer<DeltaRun> stager;
   private final AdmissionWindow window;
+  private final SlowSourceDetector slowSources;
 
   /** The unacknowledged runs, which the sender's window bounds. */
   private final Deque<Hold> holds = new ArrayDeque<>();
@@ -89,6 +91,7 @@ final class StreamReceiver {
     this.deltas = deltas;
     this.stager = stager;
     window = new AdmissionWindow(actor, deltas, budget);
+    slowSources = new SlowSourceDetector(environment);
     // A random start keeps the subscription ids of successive leaders apart.
     subscriptionId = environment.random().nextInt(1 << 20);
   }
@@ -140,14 +143,18 @@ final class StreamReceiver {
     return sealedEpoch;
   }
 
+  /** Returns the last epoch whose deltas have all arrived, although some may not be durable. */
+  private long getReceivedEpoch() {
+    return Math.max(getSealedEpoch(), proposedSequence >= pendingSequence ? pendingEpoch : 0);
+  }
+
   List<StageFrontier> listFrontiers(int partition) {
-    long stagedEpoch = getSealedEpoch();
-    long sentEpoch = Math.max(stagedEpoch, proposedSequence >= pendingSequence ? pendingEpoch : 0);
+    long sentEpoch = getReceivedEpoch();
     long sourceEpoch = Math.max(pendingEpoch, source == null ? 0 : source.getSealedEpoch(actor));
     return List.of(
         new StageFrontier(LagStage.SEALED, actor, Math.max(sentEpoch, sourceEpoch), partition),
         new StageFrontier(LagStage.SENT, actor, sentEpoch, partition),
-        new StageFrontier(LagStage.STAGED, actor, stagedEpoch, partition));
+        new StageFrontier(LagStage.STAGED, actor, getSealedEpoch(), partition));
   }
 
   /** Returns the last sealed epoch that has the same deltas as in the actor's own site. */
@@ -228,6 +235,23 @@ final class StreamReceiver {
   /** Records that the site has admitted {@code epoch}, so that this partition holds all of it. */
   void recordAdmission(long epoch) {
     sealedEpoch = Math.max(sealedEpoch, epoch);
+  }
+
+  /** Makes the next {@link #selectSource} avoid a source whose link is too slow for the stream. */
+  void compareSources(List<PeerLink> links) {
+    if (source == null
+        || source.isReconnecting()
+        || unavailableSequence > deltas.getReceivedSequence(actor)) {
+      slowSources.dropSample();
+    } else if (holds.isEmpty()) { // Otherwise the sender may be waiting for this site's log.
+      long otherEpoch = 0;
+      for (PeerLink link : links) {
+        if (!link.equals(source) && link.isUsable()) {
+          otherEpoch = Math.max(otherEpoch, link.getSealedEpoch(actor));
+        }
+      }
+      slowSources.compareSource(source, getReceivedEpoch(), otherEpoch);
+    }
   }
 
   /** Subscribes at the best of {@code links}, and returns whether the subscription changed. */
@@ -360,14 +384,20 @@ final class StreamReceiver {
                 && deltas.getEpoch(actor, appliedSequence + 1) <= getSealedEpoch()));
   }
 
-  /** Prefers the actor's own site. A relay is replaced only by one that is further ahead. */
+  /** Takes a link that has been too slow only if no other site has anything to send. */
   private @Nullable PeerLink findSource(List<PeerLink> links) {
-    PeerLink best = source != null && source.isUsable() ? source : null;
+    PeerLink best = findSource(links, link -> link.isUsable() && !slowSources.isAvoided(link));
+    return best != null ? best : findSource(links, PeerLink::isUsable);
+  }
+
+  /** Prefers the actor's own site. A relay is replaced only by one that is further ahead. */
+  private @Nullable PeerLink findSource(List<PeerLink> links, Predicate<PeerLink> isEligible) {
+    PeerLink best = source != null && isEligible.test(source) ? source : null;
     long knownEpoch = getSealedEpoch();
     boolean isSourceAhead = best != null && best.getSealedEpoch(actor) > knownEpoch;
     for (PeerLink link : links) {
       Status status = link.getStatus();
-      if (status == null || !link.isUsable()) {
+      if (status == null || !isEligible.test(link)) {
         continue;
       }
       if (status.actor() == actor) {
