@@ -78,6 +78,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind {{ $labels.peer_site }} over a working link."
+      - alert: CurieReplicationLagRising
+        expr: min by (site) (curie_site_warning{code="replication_lag"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} is over 5 s behind a connected site, and the lag is not falling; curie status names the slowest node."
       - alert: CurieFullSyncApproaching
         expr: max by (site) (curie_replication_change_index_ratio) >= 0.5
         labels: {severity: warning}

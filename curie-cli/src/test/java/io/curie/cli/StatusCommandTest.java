@@ -54,6 +54,19 @@ final class StatusCommandTest {
   }
 
   @Test
+  void namesTheSlowestStageOfAHighLag() {
+    String status =
+        """
+        {"peers": [{"lag_ms": 7000, "slowest_stage": "sent", "lag_stages":
+                    [{"stage": "ended", "node": null}, {"stage": "sent", "node": 4}]},
+                   {"lag_ms": 300, "slowest_stage": "ended", "lag_stages": [{"stage": "ended"}]}]}
+        """;
+    assertThat(StatusCommand.formatStatus(Json.parse(status)))
+        .contains("7.0 s (to be sent on node 4)")
+        .doesNotContain("ended");
+  }
+
+  @Test
   void namesTheOutageOfAnotherSiteAndWarnings() {
     String status =
         """

@@ -2,6 +2,7 @@ package io.curie.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.CoordinatorTermMark;
 import io.curie.control.api.Epoch;
@@ -85,6 +86,7 @@ public final class ControlPlane implements EpochService {
   private @Nullable Bootstrap bootstrap;
   private @Nullable ControlReplica controlReplica;
   private Map<Integer, Integer> relaySites = Map.of();
+  private Duration linkDelay = Duration.ZERO;
   private long announcementDeadlineNanos = Long.MIN_VALUE;
 
   /** Loads the layout that {@code store} holds, if any. */
@@ -177,9 +179,10 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportHost(status);
   }
 
-  /** Reports the shards that this one reaches only through a relay. */
-  public void reportRelayedPeers(List<Address> peers) {
-    coordinatorClient.reportRelayedPeers(peers);
+  /** Reports the shards that this one reaches only through a relay, and the delay of its links. */
+  public void reportLinks(List<Address> relayedPeers, Duration newLinkDelay) {
+    coordinatorClient.reportRelayedPeers(relayedPeers);
+    linkDelay = newLinkDelay;
   }
 
   /** Reports that this shard has built all indexes that {@code epoch} defines. */
@@ -411,7 +414,7 @@ public final class ControlPlane implements EpochService {
     }
     pollLayout();
     healthMonitor.tick();
-    coordinatorClient.reportDelay(services.host().pollDelay());
+    coordinatorClient.reportDelay(Comparators.max(services.host().pollDelay(), linkDelay));
     coordinatorClient.reportDivergedNodes(services.host().listDivergedNodes());
     coordinatorClient.reportDamage(services.host().isDamaged());
     coordinatorClient.reportGroups(

@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -79,6 +78,11 @@ final class RelayNetwork implements Network {
     /** Whether a direct ping has been answered late, which overload of either end also causes. */
     boolean isSlow;
 
+    /** The last two direct round trips, or 0. */
+    long roundTripNanos;
+
+    long previousRoundTripNanos;
+
     int ageTickCount;
     int idleTickCount;
 
@@ -127,14 +131,14 @@ final class RelayNetwork implements Network {
     Arrays.fill(siteVersions, FormatVersion.OLDEST_PEER);
   }
 
-  /** Starts the pings, and periodically passes {@link #listRelayedPeers} to {@code listener}. */
-  void start(Consumer<List<Address>> listener) {
+  /** Starts the pings, and periodically reports the relayed peers and the link delay. */
+  void start(BiConsumer<List<Address>, Duration> listener) {
     host.scheduler()
         .repeat(
             TICK,
             () -> {
               tick();
-              listener.accept(listRelayedPeers());
+              listener.accept(listRelayedPeers(), getLinkDelay());
             });
   }
 
@@ -144,6 +148,21 @@ final class RelayNetwork implements Network {
         .filter(peer -> peer.route != null && peer.routeTickCount >= UNLOGGED_TICK_COUNT)
         .map(peer -> peer.address)
         .toList();
+  }
+
+  /**
+   * Returns half of the least recent round trip within the site. It is high only if all links of
+   * this shard are slow, and not beside one slow peer.
+   */
+  private Duration getLinkDelay() {
+    return Duration.ofNanos(
+        peers.values().stream()
+                .filter(peer -> peer.address.site() == address.site() && peer.roundTripNanos > 0)
+                .filter(peer -> peer.isSlow || peer.ageTickCount <= 2 * PING_PERIOD_TICK_COUNT)
+                .mapToLong(peer -> Math.min(peer.roundTripNanos, peer.previousRoundTripNanos))
+                .min()
+                .orElse(0)
+            / 2);
   }
 
   boolean isRelayed(Address destination) {
@@ -251,7 +270,7 @@ final class RelayNetwork implements Network {
         peers.computeIfAbsent(source, Peer::new).isProbed = true;
       }
     } else if (isDirect) {
-      recordDirectReply(source, message.processId(), isLate(source, probe));
+      recordDirectReply(source, message.processId(), probe);
     } else {
       recordWorkingRoute(route.reversed(), isLate(source, probe));
     }
@@ -274,17 +293,23 @@ final class RelayNetwork implements Network {
         && host.clock().getMonotonicNanos() - reply.sendNanos() > TICK.toNanos();
   }
 
-  private void recordDirectReply(Address source, long sourceProcessId, boolean isLate) {
+  private void recordDirectReply(Address source, long sourceProcessId, Probe reply) {
     Peer peer = peers.get(source);
-    if (peer != null && isLate) {
+    if (peer == null) {
+      return;
+    }
+    Peer updated = peer;
+    if (isLate(source, reply)) {
       peer.silentTickCount = 0;
       peer.isSlow = true;
-    } else if (peer != null) {
-      var direct = new Peer(source);
-      direct.directProcessId = sourceProcessId;
-      direct.idleTickCount = peer.idleTickCount;
-      peers.put(source, direct);
+    } else {
+      updated = new Peer(source);
+      updated.directProcessId = sourceProcessId;
+      updated.idleTickCount = peer.idleTickCount;
+      peers.put(source, updated);
     }
+    updated.previousRoundTripNanos = peer.roundTripNanos;
+    updated.roundTripNanos = host.clock().getMonotonicNanos() - reply.sendNanos();
   }
 
   private void recordWorkingRoute(List<Address> route, boolean isLate) {

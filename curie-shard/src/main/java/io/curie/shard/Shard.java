@@ -149,7 +149,7 @@ public final class Shard {
 
   /** Recovers from the log and the store, and starts to serve; see {@link GroupHost#start}. */
   public void start(String location, LongPredicate isCopiedAfter) {
-    relays.start(control::reportRelayedPeers);
+    relays.start(control::reportLinks);
     replicas.start(control::reportPurgeWaiting);
     groups.start(location, isCopiedAfter);
     control.start(groups);

@@ -35,6 +35,7 @@ final class AdminHandler {
   private final ControlState state;
   private final LayoutManager layoutManager;
   private final NodeTracker nodes;
+  private final WeightController weights;
   private final BackupOperations backups;
   private final SnapshotLeases snapshots;
   private final Retirements retirements;
@@ -50,6 +51,7 @@ final class AdminHandler {
       ControlState state,
       LayoutManager layoutManager,
       NodeTracker nodes,
+      WeightController weights,
       BackupOperations backups,
       SnapshotLeases snapshots,
       Retirements retirements,
@@ -61,6 +63,7 @@ final class AdminHandler {
     this.state = state;
     this.layoutManager = layoutManager;
     this.nodes = nodes;
+    this.weights = weights;
     this.backups = backups;
     this.snapshots = snapshots;
     this.retirements = retirements;
@@ -132,7 +135,7 @@ final class AdminHandler {
       case SITE_DRAIN, SITE_RESUME -> commitKeyedEdit(request, () -> planDrain(request), onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->
-          onResult.accept(new NodeOperations(layout, arguments).checkStop(nodes));
+          onResult.accept(new NodeOperations(layout, arguments).checkStop(nodes, weights.listReducedWeights()));
       default ->
           commitKeyedEdit(
               request, () -> new NodeOperations(layout, arguments).planEdit(operation), onResult);

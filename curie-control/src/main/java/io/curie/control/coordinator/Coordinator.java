@@ -149,6 +149,7 @@ public final class Coordinator {
             state,
             layoutManager,
             nodes,
+            weights,
             backups,
             snapshots,
             retirements,

@@ -85,7 +85,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param isDamaged whether it runs on a store with a bad block
    * @param isPurgeWaiting whether a purge, or its confirmation, waits for the end of a catch-up
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
-   * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work
+   * @param delayMicros how long its thread, log, unapplied entries or links have lately kept work
    *     waiting
    * @param isClockConfirmed whether {@code wallMillis} agrees with an announced site time
    */

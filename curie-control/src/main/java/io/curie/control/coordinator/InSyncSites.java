@@ -255,7 +255,8 @@ final class InSyncSites {
         // The first updates may have been queued since the cut, and so hide the lag.
         return true;
       }
-      PeerUpdate update = meter.link.findLiveUpdate();
+      // An outage of the source does not end the replay, whose catch-ups wait for its return.
+      PeerUpdate update = meter.link.findMergeableUpdate();
       if (update != null) {
         newestEpoch = Math.max(newestEpoch, update.vector().get(actor));
       }

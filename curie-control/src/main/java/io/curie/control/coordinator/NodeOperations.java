@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.curie.control.api.AdminArguments;
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Placement;
@@ -56,9 +57,12 @@ final class NodeOperations {
   }
 
   /** Returns whether every group of the node keeps a healthy majority without it. */
-  Value checkStop(NodeTracker nodes) {
+  Value checkStop(NodeTracker nodes, List<ShardWeight> reducedWeights) {
     Set<Integer> unhealthyNodeIds = nodes.listUnhealthyNodes(layout);
-
+    // Reads and leaderships avoid a shard without weight, as one that has just restarted.
+    reducedWeights.stream()
+        .filter(weight -> weight.percent() == 0)
+        .forEach(weight -> unhealthyNodeIds.add(weight.node()));
     Map<Integer, List<Address>> relayedPeers =
         Maps.toMap(
             Lists.transform(layout.nodes(), Node::id), id -> nodes.listRelayedPeers(layout, id));

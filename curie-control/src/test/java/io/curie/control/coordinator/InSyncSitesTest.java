@@ -66,6 +66,15 @@ final class InSyncSitesTest implements Clock {
   }
 
   @Test
+  void outageOfTheOriginDoesNotEndTheReplay() {
+    isTransferring = true;
+    runSeconds(10, true);
+    loseOrigin();
+
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
+  }
+
+  @Test
   void outdatedUpdateOfAReturningLinkDoesNotReleaseTheReplay() {
     runSeconds(10, true);
     loseOrigin();
