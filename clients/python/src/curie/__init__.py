@@ -7,6 +7,7 @@ from .feed import Change, ChangePage
 from .frames import to_data_frame
 from .history import History, HistoryEntry, PartialRevertError, RevertResult
 from .index import Counts, Group, Index
+from .pacing import LoadPacer
 from .record import Candidate, Record
 from .snapshot import Snapshot
 from .table import Table
@@ -25,6 +26,7 @@ __all__ = [
     "History",
     "HistoryEntry",
     "Index",
+    "LoadPacer",
     "PartialRevertError",
     "Record",
     "RevertResult",

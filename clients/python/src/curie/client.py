@@ -8,6 +8,7 @@ from .certificates import TrustedCertificates
 from .dispatcher import Call, Dispatcher
 from .encoding import Json, parse_fraction
 from .failover import FailoverEvent, SiteSelector
+from .pacing import LoadPacer
 from .site import ConnectionSettings, Site
 from .snapshot import Snapshot
 from .table import Table
@@ -77,6 +78,10 @@ class Client:
     def list_tables(self) -> list[str]:
         response = self._dispatcher.execute(Call("GET", "/v1/tables"))
         return [table["name"] for table in response["tables"]]
+
+    def create_load_pacer(self) -> LoadPacer:
+        """Returns a pacer for one bulk load, which all its threads may share."""
+        return LoadPacer(self.fetch_status)
 
     def fetch_status(self) -> Json:
         return self._dispatcher.execute(Call("GET", "/v1/status"))

@@ -94,6 +94,11 @@ public final class CurieClient implements AutoCloseable {
     return administer("status", Map.of());
   }
 
+  /** Returns a pacer for one bulk load, which all its threads may share. */
+  public LoadPacer createLoadPacer() {
+    return new LoadPacer(() -> administerAsync("status", Map.of()), System::nanoTime);
+  }
+
   /** Runs an administrative operation, with {@code arguments} for {@link Value#from}. */
   public Value administer(String operation, Map<String, ?> arguments) {
     return await(() -> administerAsync(operation, arguments));

@@ -5,7 +5,10 @@ import com.google.common.hash.Funnels;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.client.CurieClient;
+import io.curie.client.LoadPacer;
+import java.time.Duration;
 import io.curie.protocol.Attribution;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -35,6 +38,7 @@ public final class Importer {
   private static final int PARSER_COUNT = 4;
   private static final int MIN_ROW_BYTES = 16;
   private static final int MAX_FILTER_KEY_COUNT = 400_000_000;
+  private static final Duration PAUSE_STEP = Duration.ofMillis(50);
 
   /**
    * The files of an import.
@@ -266,6 +270,8 @@ public final class Importer {
     private final @Nullable GeneratedKeySpace keySpace;
     private final Map<Status, Long> counts = new EnumMap<>(Status.class);
     private final Set<String> unwrittenKeys = new HashSet<>();
+    private final LoadPacer pacer = client.createLoadPacer();
+    private boolean hasPaused;
 
     /** Is null unless each batch needs that check, because the input can be read only once. */
     private final @Nullable RoundedColumns roundedColumns;
@@ -378,8 +384,19 @@ public final class Importer {
       if (keySpace != null) {
         records.stream().map(KeyedContent::key).forEach(keySpace::checkKey);
       }
+      awaitOtherSites();
       Set<String> uncertainKeys = checkpoints.startRows(rows, rejects, counts);
       writes.submit(() -> new WrittenBatch(rows, writer.write(records, uncertainKeys), endOffset));
+    }
+
+    private void awaitOtherSites() {
+      while (!options.isDryRun() && !isStopRequested && pacer.shouldPause()) {
+        if (!hasPaused) {
+          hasPaused = true;
+          progress.printRemark("another site is behind, so the import continues at its speed");
+        }
+        Uninterruptibles.sleepUninterruptibly(PAUSE_STEP);
+      }
     }
 
     private void finishBatch(WrittenBatch written) throws IOException {

@@ -573,6 +573,7 @@ public final class Coordinator {
             links,
             stalls.getStalls(),
             lags.measureLags(),
+            lags.measureOutboundMillis(),
             health,
             returnTracker,
             asOfPlanner,

@@ -148,6 +148,26 @@ final class LagTracker {
     return lagsBySite;
   }
 
+  /**
+   * Returns how long ago the oldest epoch of this site ended that a connected site has not admitted.
+   * A site in a catch-up does not count, because a pause of the writes would not end that sooner.
+   */
+  long measureOutboundMillis() {
+    int actor = state.getEpoch().actor();
+    long lagMillis = 0;
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findSourceUpdate();
+      EpochSummary successor =
+          update == null || update.catchUp().rounds().isTransferring()
+              ? null
+              : findSummary(actor, update.vector().get(actor) + 2);
+      if (successor != null) {
+        lagMillis = Math.max(lagMillis, clock.getWallMillis() - successor.wallMillis());
+      }
+    }
+    return lagMillis;
+  }
+
   /** The shards' reports are up to a second old, so the stages' order bounds their lags. */
   private List<StageLag> listStages(SiteLink link, PeerUpdate update, long visibleMillis) {
     List<StageLag> stages = new ArrayList<>();

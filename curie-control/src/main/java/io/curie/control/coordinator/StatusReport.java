@@ -47,6 +47,7 @@ final class StatusReport {
       List<SiteLink> links,
       Map<Integer, Stall> stallsBySite,
       Map<Integer, SiteLag> lagsBySite,
+      long outboundLagMillis,
       SiteHealth health,
       ReturnTracker returnTracker,
       AsOfPlanner asOfPlanner,
@@ -101,6 +102,7 @@ final class StatusReport {
     status.put(
         "former_incarnation_sites", epoch == null ? null : listFormerIncarnationSites(epoch));
     status.put("epoch", epoch == null ? null : epoch.number());
+    status.put("outbound_lag_ms", view == null ? null : view.outboundLagMillis());
     status.put("coordinator", view == null ? null : environment.address().node());
     status.put("last_backup_ms", view == null ? null : view.lastBackupMillis());
     status.put("nodes", describeNodes());
