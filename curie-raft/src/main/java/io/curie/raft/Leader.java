@@ -40,6 +40,10 @@ public final class Leader implements Role {
 
   private @Nullable Replicator transferTarget;
   private int transferTicks;
+
+  /** The ticks of the transfer in which only a commit was missing, which do not count above. */
+  private int transferCommitTicks;
+
   private boolean isTimeoutNowDue;
 
   /** {@code electionTicks} is the time that the voters have taken to elect this leader. */
@@ -182,6 +186,7 @@ public final class Leader implements Role {
     }
     transferTarget = target;
     transferTicks = 0;
+    transferCommitTicks = 0;
     isTimeoutNowDue = true;
     return true;
   }
@@ -243,7 +248,9 @@ public final class Leader implements Role {
     }
     if (transferTarget != null) {
       isTimeoutNowDue = true;
-      if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
+      if (awaitsOnlyCommit(transferTarget) && transferCommitTicks < Timeouts.MAX_TRANSFER_COMMIT_TICKS) {
+        transferCommitTicks++;
+      } else if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
         transferTarget = null;
         readyIndex = appendNoOp();
       }
@@ -319,6 +326,18 @@ public final class Leader implements Role {
     if (knowsEveryCommit()) {
       local.readableTerm = term;
     }
+  }
+
+  /**
+   * Returns whether {@code target} has the whole log, and the other voters' disks are slow. Giving
+   * up the transfer would append an entry, whose commit the next attempt would await in vain too.
+   */
+  private boolean awaitsOnlyCommit(Replicator target) {
+    long lastIndex = local.log.getLastIndex();
+    return target.isResponsive()
+        && target.getMatchIndex() == lastIndex
+        && local.state.commitIndex < lastIndex
+        && !hasFullVoter();
   }
 
   private long findInheritedIndex() {
