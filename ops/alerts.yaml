@@ -37,6 +37,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} has been {{ $labels.availability }} for an hour, so its clients use other sites."
+      - alert: CurieNodeEvacuated
+        expr: max by (site) (curie_site_warning{code="slow_node"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} moves the replicas off a node that has stayed slow; curie status names it."
       - alert: CuriePlacementAtRisk
         expr: max by (site, code) (curie_site_warning{code=~"zone_loss|rebuild_space"}) > 0
         for: 30m

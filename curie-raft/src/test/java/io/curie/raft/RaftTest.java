@@ -90,6 +90,28 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void transferWaitsForACommitThatSlowDisksDelay() {
+    Leader leader = becomeLeader();
+    acknowledge(1, 1, 0, false);
+    long index = leader.propose(new byte[] {1});
+    raft.flush();
+    var reply =
+        new AppendReply(raft.getTerm(), AppendStatus.ACCEPTED, index, 0, Integrity.INTACT, true, true);
+    raft.receive(1, reply);
+    assertThat(leader.transferLeadership(1)).isTrue();
+
+    for (int count = 0; count < 3 * Timeouts.RESPONSE_TICKS; count++) {
+      raft.tick(++tickCount);
+      raft.receive(1, reply);
+      raft.flush();
+    }
+    assertThat(getSent(1, TimeoutNow.class)).isEmpty();
+    syncAndFlush();
+
+    assertThat(getSent(1, TimeoutNow.class)).hasSize(1);
+  }
+
+  @Test
   void lateVoteWinsTheElectionAndExtendsTheLeadersTimeout() {
     receive(1, new TimeoutNow(raft.getTerm()));
     long term = raft.getTerm();

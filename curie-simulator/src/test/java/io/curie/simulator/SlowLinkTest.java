@@ -11,6 +11,7 @@ import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,12 +151,11 @@ final class SlowLinkTest {
   void relayTakesOverABacklogOnlyAfterSecondsOfSilence(boolean isOneWay) {
     startSites(3, 1, Tuning.DEFAULT);
     sites.cluster.getNetwork().limitBandwidth(1);
-    sites
-        .cluster
-        .getNetwork()
-        .drop(Traffic.STREAM_DELTAS, (from, to) -> from.site() == 0 && to.site() == 1);
+    sites.cluster.getNetwork().drop(Traffic.STREAM_DELTAS, (_, to) -> to.site() == 1);
     writeKeys(1, 50_000);
     sites.runSeconds(8);
+    awaitSubscriptionAtTheOrigin();
+    sentBytes = 0;
     sites.heal();
     sites
         .cluster
@@ -170,7 +170,7 @@ final class SlowLinkTest {
                 0));
     sites.cluster.getNetwork().cut((from, to) -> from.site() == 1 && to.site() == 0);
     sites.runSeconds(2.5);
-    assertThat(sentBytes).isLessThan(110_000);
+    assertThat(sentBytes).isLessThan(10_000);
 
     sites.runSeconds(4);
     assertThat(sites.get(1, "case-0")).isNotNull();
@@ -285,6 +285,21 @@ final class SlowLinkTest {
         .cluster
         .getNetwork()
         .addFault(new LinkFault((_, _) -> true, traffic, probability, 0, 0, 0));
+  }
+
+  /** While no source delivers, site 1 tries each in turn. */
+  private void awaitSubscriptionAtTheOrigin() {
+    var hasSent = new AtomicBoolean();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (from, to, message) -> {
+              if (from.site() == 0 && to.site() == 1 && message instanceof Batch batch && batch.runs().getFirst().run().getByteCount() > 0) {
+                hasSent.set(true);
+              }
+            });
+    assertThat(sites.cluster.getEvents().runUntil(hasSent::get, Duration.ofMinutes(3))).isTrue();
   }
 
   private void writeInSplit(int keyCount, int valueBytes) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param moves the groups whose Raft membership does not match this layout yet
  * @param formatVersions per site index, the {@link FormatVersion} that all its nodes are known to
  *     have, which never falls. It is empty while this site has version 5.
+ * @param evacuations the drains that the coordinator has started by itself; they need version 6
  */
 public record SiteLayout(
     int actor,
@@ -48,7 +49,8 @@ public record SiteLayout(
     List<List<Integer>> replicas,
     List<Move> moves,
     RegisterConfig register,
-    List<Integer> formatVersions) {
+    List<Integer> formatVersions,
+    List<Evacuation> evacuations) {
   private static final int OPEN_FLAG = 1;
   private static final int ROLLED_BACK_FLAG = 2;
   private static final int MAY_LACK_DELETES_FLAG = 4;
@@ -56,6 +58,16 @@ public record SiteLayout(
   private static final int DRAINED_FLAG = 16;
   private static final int CATCHING_UP_FLAG = 32;
   private static final int FORMAT_VERSIONS_FLAG = 64;
+  private static final int EVACUATIONS_FLAG = 128;
+
+  /**
+   * The temporary drain of a slow node.
+   *
+   * @param isCanceled whether an operator has ended the drain, which exempts the node for a while
+   * @param endMillis the wall time at which this entry and its drain end, or 0 until that is set
+   */
+  @Encoded
+  public record Evacuation(int nodeId, boolean isCanceled, long endMillis) {}
 
   /**
    * The origin of a site's records. A first sync inherits its source's state, and catching up with
@@ -99,6 +111,15 @@ public record SiteLayout(
 
   public int getFormatVersion(int site) {
     return site < formatVersions.size() ? formatVersions.get(site) : FormatVersion.V5;
+  }
+
+  public @Nullable Evacuation findEvacuation(int nodeId) {
+    return evacuations.stream().filter(each -> each.nodeId() == nodeId).findFirst().orElse(null);
+  }
+
+  /** Returns whether {@code nodeId} is drained only because it has been slow. */
+  public boolean isEvacuated(int nodeId) {
+    return drainedNodeIds.contains(nodeId) && findEvacuation(nodeId) != null;
   }
 
   public boolean isRetired(int site) {
@@ -153,7 +174,8 @@ public record SiteLayout(
             | (isRolledBack ? ROLLED_BACK_FLAG : 0)
             | (isDrained ? DRAINED_FLAG : 0)
             | (isCatchingUp ? CATCHING_UP_FLAG : 0)
-            | (formatVersions.isEmpty() ? 0 : FORMAT_VERSIONS_FLAG));
+            | (formatVersions.isEmpty() ? 0 : FORMAT_VERSIONS_FLAG)
+ | (evacuations.isEmpty() ? 0 : EVACUATIONS_FLAG));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     EndedActorsCodec.encode(endedActors, writer);
@@ -165,6 +187,9 @@ public record SiteLayout(
     SiteLayoutRegisterConfigCodec.encode(register, writer);
     if (!formatVersions.isEmpty()) {
       ControlCodecs.writeIds(formatVersions, writer);
+    }
+    if (!evacuations.isEmpty()) {
+      writer.writeList(evacuations, SiteLayoutEvacuationCodec::encode);
     }
   }
 
@@ -203,6 +228,7 @@ public record SiteLayout(
         reader.readList(ControlCodecs::readIds),
         reader.readList(SiteLayoutMoveCodec::decode),
         SiteLayoutRegisterConfigCodec.decode(reader),
-        decodeFormatVersions(flags, reader));
+        decodeFormatVersions(flags, reader),
+ (flags & EVACUATIONS_FLAG) == 0 ? List.of() : reader.readList(SiteLayoutEvacuationCodec::decode));
   }
 }

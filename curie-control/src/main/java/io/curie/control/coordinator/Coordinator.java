@@ -239,7 +239,7 @@ public final class Coordinator {
       peerUpdateTrigger.run();
     }
     if (tickCount % TICKS_PER_REBALANCE == 0) {
-      layoutManager.rebalance();
+      layoutManager.rebalance(weights, environment.siteClock().getWallMillis());
       sendLayoutToDownShards();
       stalls.updateStalls(state.getEpoch());
       lags.sampleLags();

@@ -21,10 +21,10 @@ final class EpochPace {
   private static final long MAX_ECONOMIC_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final long MAX_GRANT_NANOS =
-      Duration.ofMillis(Integer.getInteger("maxg", 500)).toNanos();
+      Duration.ofMillis(500).toNanos();
 
   /** Leaves a sixth of the writes without a grant. */
-  private static final int MAX_GRANT_TO_TURNOVER_RATIO = Integer.getInteger("ratio", 5);
+  private static final int MAX_GRANT_TO_TURNOVER_RATIO = 5;
 
   /**
    * The ratio rises by 1 for each such delay of the median shard. While the shards are prompt, so is

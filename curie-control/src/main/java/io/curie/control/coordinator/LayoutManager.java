@@ -4,6 +4,9 @@ import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.Move;
 import io.curie.control.coordinator.ControlCommand.SetLayout;
 import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.crdt.Actor;
+import io.curie.protocol.FormatVersion;
+import io.curie.control.layout.EvacuationPlanner;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Rebalancer;
 import io.curie.control.register.RegisterClient;
@@ -106,9 +109,29 @@ final class LayoutManager {
   }
 
   /** Starts the next moves. */
-  void rebalance() {
-    editLayout(editor -> createRebalancer(editor).planMoves(mayBalance()));
+  void rebalance(WeightController weights, long wallMillis) {
+    editLayout(editor -> planEvacuations(editor, weights.listPersistentlySlowNodes(), wallMillis));
+    editLayout(
+        editor -> {
+          Rebalancer rebalancer = createRebalancer(editor);
+          rebalancer.setSlowNodes(weights.listSlowNodes());
+          rebalancer.planMoves(mayBalance());
+        });
     advanceRegister(nodes.listUnconfirmedNodes(proposedLayout));
+  }
+
+  private void planEvacuations(LayoutEditor editor, List<Integer> slowNodeIds, long wallMillis) {
+    var planner = new EvacuationPlanner(proposedLayout, editor, Math.max(0, wallMillis));
+    planner.updateEvacuations(nodes.listDeadNodes(proposedLayout));
+    int site = Actor.getSite(proposedLayout.actor());
+    // A catch-up or the absence of a node slows some nodes more than others.
+    if (!slowNodeIds.isEmpty()
+        && proposedLayout.getFormatVersion(site) >= FormatVersion.V6
+        && mayBalance()
+        && state.getEpoch().catchUp() == null
+        && proposedLayout.drainedNodeIds().containsAll(nodes.listUnconfirmedNodes(proposedLayout))) {
+      planner.startEvacuation(slowNodeIds, nodes.getHostStatuses(proposedLayout));
+    }
   }
 
   /** Pinned states exist only on the present replicas, so pins pause balancing. */

@@ -261,6 +261,7 @@ final class StatusReport {
       description.put("recovering", recoveringNodeIds.contains(node.id()));
       description.put("diverged", divergedNodeIds.contains(node.id()));
       description.put("drained", layout != null && layout.drainedNodeIds().contains(node.id()));
+      description.put("evacuated", layout != null && layout.isEvacuated(node.id()));
       description.put(
           "control_member", layout != null && layout.controlMembers().contains(node.id()));
       description.put(

@@ -49,6 +49,14 @@ final class StatusWarnings {
                           .sorted()
                           .toList())));
     }
+    List<Integer> evacuatedIds = layout.drainedNodeIds().stream().filter(layout::isEvacuated).toList();
+    if (!evacuatedIds.isEmpty()) {
+      warnings.add(
+          createWarning(
+              "slow_node",
+              "The nodes %s have stayed slow, so they are drained, and stay empty for 30 minutes. Repair or replace them; `curie node drain ID --cancel` stops this."
+                  .formatted(evacuatedIds)));
+    }
     Set<String> releases = new TreeSet<>();
     hosts.values().forEach(host -> releases.add(host.release()));
     for (SiteLink link : links) {

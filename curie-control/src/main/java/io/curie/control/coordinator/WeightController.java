@@ -13,6 +13,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +55,9 @@ final class WeightController {
   /** A catch-up causes bursts of delay, on one shard after another, for up to this long. */
   private static final int CATCH_UP_SLOW_ROUND_COUNT = 20;
 
+  /** A node that has been slow and without weight for a minute is not merely busy or cold. */
+  private static final int PERSISTENT_ROUND_COUNT = 240;
+
   private static final int MAX_SILENT_ROUND_COUNT = 4;
   private static final int PERCENT_PER_ROUND = 3;
   private static final int MIN_HOLD_ROUND_COUNT = 4;
@@ -73,6 +79,9 @@ final class WeightController {
     long silentRoundCount;
 
     long consecutiveSlowRoundCount;
+
+    /** The consecutive rounds in which it has answered, but was too slow for any weight. */
+    long unloadedRoundCount;
 
     /** The rounds with a normal delay since the shard was last found slow. */
     long normalRoundCount;
@@ -189,6 +198,27 @@ final class WeightController {
     }
   }
 
+  /** Returns the nodes with a responsive shard that is slower than its peers. */
+  Set<Integer> listSlowNodes() {
+    return shards.values().stream()
+        .filter(shard -> shard.isSlow && shard.isResponsive())
+        .map(shard -> shard.address.node())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the nodes whose shards have all stayed slow. A single slow shard more likely has a hot
+   * partition, which would slow any other node too.
+   */
+  List<Integer> listPersistentlySlowNodes() {
+    Map<Integer, Boolean> verdictsByNode = new TreeMap<>();
+    for (Shard shard : shards.values()) {
+      verdictsByNode.merge(
+          shard.address.node(), shard.unloadedRoundCount >= PERSISTENT_ROUND_COUNT, Boolean::logicalAnd);
+    }
+    return verdictsByNode.keySet().stream().filter(verdictsByNode::get).toList();
+  }
+
   /** Returns the median of the delays that the shards have last reported. */
   Duration getMedianDelay() {
     long[] delays = shards.values().stream().mapToLong(shard -> shard.delayMicros).sorted().toArray();
@@ -233,6 +263,8 @@ final class WeightController {
     } else if (shard.hasStayedSlow(catchUpRoundCount > 0) && mayLowerWeight(shard)) {
       shard.lowerWeight(1 / excess);
     }
+    boolean isUnloaded = shard.isSlow && shard.percent == 0 && shard.isResponsive();
+    shard.unloadedRoundCount = isUnloaded ? shard.unloadedRoundCount + 1 : 0;
   }
 
   /** A majority keeps its full weight, so that moved load cannot slow one shard after another. */

@@ -2,6 +2,7 @@ package io.curie.control.layout;
 
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteLayout.Evacuation;
 import io.curie.control.api.SiteLayout.Move;
 import io.curie.control.api.SiteLayout.RegisterConfig;
 import io.curie.crdt.Actor;
@@ -27,6 +28,7 @@ public final class LayoutEditor {
   private final Set<Integer> drainedNodeIds;
   private final List<List<Integer>> replicas;
   private final Map<Integer, Move> moves = new TreeMap<>();
+  private final Map<Integer, Evacuation> evacuations = new TreeMap<>();
   private List<Integer> controlMembers;
   private RegisterConfig register;
   private EndedActors endedActors;
@@ -52,6 +54,7 @@ public final class LayoutEditor {
     isDrained = base.isDrained();
     isCatchingUp = base.isCatchingUp();
     base.moves().forEach(move -> moves.put(move.group(), move));
+    base.evacuations().forEach(evacuation -> evacuations.put(evacuation.nodeId(), evacuation));
   }
 
   /** Returns the next version, or the base layout if nothing changed. */
@@ -104,6 +107,8 @@ public final class LayoutEditor {
   public void putNode(Node node) {
     updateNode(node);
     drainedNodeIds.remove(node.id());
+    evacuations.computeIfPresent(
+        node.id(), (id, _) -> new Evacuation(id, /* isCanceled= */ true, /* endMillis= */ 0));
   }
 
   /** Like {@link #putNode}, but a drained node stays drained. */
@@ -148,14 +153,29 @@ public final class LayoutEditor {
     endedActors = endedActors.merge(ended);
   }
 
+  /** Drains {@code nodeId} for good, even if it was only being evacuated. */
   public void drainNode(int nodeId) {
     drainedNodeIds.add(nodeId);
+    evacuations.remove(nodeId);
+  }
+
+  void putEvacuation(Evacuation evacuation) {
+    evacuations.put(evacuation.nodeId(), evacuation);
+    if (!evacuation.isCanceled()) {
+      drainedNodeIds.add(evacuation.nodeId());
+    }
+  }
+
+  void endEvacuation(int nodeId) {
+    evacuations.remove(nodeId);
+    drainedNodeIds.remove(nodeId);
   }
 
   public void removeNode(int nodeId) {
     List<Node> nodes = getNodes().stream().filter(node -> node.id() != nodeId).toList();
     setSiteNodes(Actor.getSite(base.actor()), nodes);
     drainedNodeIds.remove(nodeId);
+    evacuations.remove(nodeId);
   }
 
   /** Returns the local nodes that are not drained. */
@@ -243,6 +263,7 @@ public final class LayoutEditor {
         List.copyOf(replicas),
         List.copyOf(moves.values()),
         register,
-        listFormatVersions());
+        listFormatVersions(),
+ List.copyOf(evacuations.values()));
   }
 }

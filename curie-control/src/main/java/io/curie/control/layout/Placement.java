@@ -62,6 +62,7 @@ public final class Placement {
             assignSlots(cluster, nodes),
             List.of(),
             new RegisterConfig(1, controlMembers),
+            List.of(),
             List.of());
     var editor = new LayoutEditor(rotated);
     boolean hasChanged = true;

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,7 @@ public final class Rebalancer {
   private final Map<Integer, String> zones = new HashMap<>();
   private final Map<Integer, List<Integer>> partitionsByNode = new HashMap<>();
   private final int zoneLimit;
+  private Set<Integer> slowNodeIds = Set.of();
 
   /**
    * Prepares a round on {@code editor}.
@@ -69,6 +71,11 @@ public final class Rebalancer {
     }
   }
 
+  /** Names the slow nodes. They get no replicas from each other, nor for the sake of balance. */
+  public void setSlowNodes(Set<Integer> nodeIds) {
+    slowNodeIds = nodeIds;
+  }
+
   /** Edits the layout. Unless {@code mayBalance}, only drained and dead nodes lose replicas. */
   public void planMoves(boolean mayBalance) {
     boolean isStable = mayBalance && Collections.disjoint(eligibleNodeIds, downNodeIds);
@@ -76,18 +83,30 @@ public final class Rebalancer {
     if (isStable && !editor.isMoving(GroupHost.CONTROL_GROUP)) {
       spreadControlMembers();
     }
-    for (int partition = 0; partition < editor.getPartitionCount(); partition++) {
-      repairPartition(partition, isStable);
-    }
+    // A partition with two slow replicas commits slowly, and one with a dead replica is at risk.
+    IntStream.range(0, editor.getPartitionCount())
+        .boxed()
+        .sorted(Comparator.comparingLong(partition -> -getRepairPriority(partition)))
+        .forEach(partition -> repairPartition(partition, isStable));
     if (isStable) {
       for (int targetId : listByReplicaCount()) {
-        boolean hasMoved = true;
+        boolean hasMoved = !slowNodeIds.contains(targetId);
         while (hasMoved && hasCapacity(targetId)) {
           hasMoved = fillNode(targetId);
         }
       }
       balanceLeaders();
     }
+  }
+
+  private long getRepairPriority(int partition) {
+    if (slowNodeIds.isEmpty()) {
+      return 0;
+    }
+    List<Integer> replicas = editor.getReplicas(partition);
+    return Collections.disjoint(replicas, downNodeIds)
+        ? replicas.stream().filter(slowNodeIds::contains).count()
+        : Placement.REPLICA_COUNT + 1;
   }
 
   private void planControlMembers() {
@@ -163,7 +182,8 @@ public final class Rebalancer {
               || (isStable && !isWithinZoneLimit(partition, sourceId, sourceId));
       if ((isMovable && isMisplaced) || isMoveBlocked(partition, sourceId)) {
         for (int targetId : listByReplicaCount()) {
-          if (canMove(partition, sourceId, targetId) && hasCapacity(targetId)) {
+          boolean isFutile = slowNodeIds.contains(sourceId) && slowNodeIds.contains(targetId);
+          if (!isFutile && canMove(partition, sourceId, targetId) && hasCapacity(targetId)) {
             moveReplica(partition, sourceId, targetId);
             return;
           }

@@ -20,7 +20,7 @@ public final class AdmissionBudget {
   private static final long WINDOW_NANOS = Duration.ofMillis(600).toNanos();
 
   /** A leader offers further epochs while the shard's unmerged ones need at most this time. */
-  private static final long MAX_PIPELINED_NANOS = Duration.ofMillis(Integer.getInteger("pipe", 200)).toNanos();
+  private static final long MAX_PIPELINED_NANOS = Duration.ofMillis(75).toNanos();
 
   /** A window is at most this multiple of the deltas on which the estimate is based. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 4;

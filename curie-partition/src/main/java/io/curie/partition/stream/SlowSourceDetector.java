@@ -13,7 +13,10 @@ final class SlowSourceDetector {
   private static final long LIVE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A new subscription repeats the deltas in flight, so one with a backlog gets more time. */
-  private static final long BACKLOG_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MIN_BACKLOG_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** That time doubles with each change that has not helped, as when all links are slow. */
+  private static final long MAX_BACKLOG_INTERVAL_NANOS = Duration.ofSeconds(160).toNanos();
 
   /** A stream that delivers epochs so much faster than they are made will soon have caught up. */
   private static final double MIN_DRAIN_RATIO = 1.5;
@@ -26,6 +29,7 @@ final class SlowSourceDetector {
   private final Environment environment;
   private @Nullable Sample sample;
   private @Nullable PeerLink avoidedLink;
+  private long backlogIntervalNanos = MIN_BACKLOG_INTERVAL_NANOS;
   private long avoidanceNanos;
   private long avoidanceEndNanos;
 
@@ -58,14 +62,18 @@ final class SlowSourceDetector {
         && receivedEpoch < last.otherEpoch()
         && receivedEpoch - last.receivedEpoch() < MIN_DRAIN_RATIO * (otherEpoch - last.otherEpoch())) {
       avoidLink(source, nowNanos);
+      backlogIntervalNanos = Math.min(2 * backlogIntervalNanos, MAX_BACKLOG_INTERVAL_NANOS);
       sample = null;
       return;
+    }
+    if (last != null && receivedEpoch >= last.otherEpoch()) {
+      backlogIntervalNanos = MIN_BACKLOG_INTERVAL_NANOS;
     }
     boolean hasBacklog =
         last == null
             ? otherEpoch > receivedEpoch + StreamReceiver.MAX_LIVE_EPOCH_COUNT
             : receivedEpoch < last.otherEpoch();
-    long intervalNanos = hasBacklog ? BACKLOG_INTERVAL_NANOS : LIVE_INTERVAL_NANOS;
+    long intervalNanos = hasBacklog ? backlogIntervalNanos : LIVE_INTERVAL_NANOS;
     sample = new Sample(source, receivedEpoch, otherEpoch, nowNanos + intervalNanos);
   }
 

@@ -21,6 +21,9 @@ final class StreamSender {
   /** A partition with a hot key may exceed its share, up to 4 MiB by default, while it uses it. */
   private static final int BUSY_CHUNK_COUNT = 64;
 
+  /** About 2 s, which a change of the receiver's leader can take. */
+  private static final int MAX_LIVE_LAG_EPOCH_COUNT = 20;
+
   private static final int MIN_CHUNK_COUNT = 2;
   private static final int SHARE_TO_MIN_WINDOW_RATIO = 64;
 
@@ -89,7 +92,7 @@ final class StreamSender {
       int actor = subscriptionIds.getActor(index);
       long subscriptionId = subscriptionIds.getCounter(index);
       Subscription subscription =
-          subscriptions.computeIfAbsent(actor, _ -> new Subscription(subscriptionId, openFlow()));
+          subscriptions.computeIfAbsent(actor, _ -> new Subscription(subscriptionId, openFlow(status, actor)));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.release(receivedSequence);
       subscription.acknowledgedSequence =
@@ -141,15 +144,16 @@ final class StreamSender {
     }
   }
 
-  private SendWindow.Flow openFlow() {
+  private SendWindow.Flow openFlow(Status status, int actor) {
     long minBytes = getMinWindowBytes();
     long shareBytes = SHARE_TO_MIN_WINDOW_RATIO * minBytes;
     long maxBytes =
         Math.max(shareBytes, (long) BUSY_CHUNK_COUNT * environment.tuning().chunkBytes());
     var window = new SendWindow(environment.clock(), TARGET_DELAY, minBytes, shareBytes, maxBytes);
     SendWindow.Flow flow = window.openFlow();
-    // After a cut, the subscriptions of all partitions start together, each with a backlog.
-    if (!link.isReconnecting()) {
+    // After a cut or on a slow link, all partitions subscribe together, each with a backlog.
+    long lagEpochCount = verifier.getAdmittedEpochs().get(actor) - status.sealedEpochs().get(actor);
+    if (!link.isReconnecting() && lagEpochCount <= MAX_LIVE_LAG_EPOCH_COUNT) {
       window.openToIdleSize();
     }
     return flow;
