@@ -67,6 +67,8 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [deferred-joins](deferred-joins.md) | Staging and writing back outside the log's order; the cache at an admission; late credit |
 | | [leaf-merges](leaf-merges.md) | Rewriting posting blocks on reader threads |
 | | [bounded-admissions](bounded-admissions.md) | An oversized epoch is a gap that a catch-up closes |
+| | [epoch-pace](epoch-pace.md) | Grants that follow the time of a change of epoch, shard by shard |
+| | [slow-components](slow-components.md) | Links, disks and nodes that are slow but not dead, and the evacuation of slow nodes |
 | | [replication-lag](replication-lag.md) | Why the lag diverged beside slow machines, and the flow control that lets it drain |
 | | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
 | | [tag-spool](tag-spool.md) | One pass for a catch-up's postings |

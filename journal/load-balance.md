@@ -86,7 +86,7 @@ A shard that is not slow keeps all its partitions, since moving them would gain 
 ## What remains
 
 - Each relapse of a node that is slow only under load costs about a second of slow requests.
-- Writes to one partition cannot be spread, and a slow network is not measured.
+- Writes to one partition cannot be spread. A slow network counts since [replication-lag.md](replication-lag.md).
 - A new coordinator inherits the weights, but not the waiting times.
 
 ## The first design: exchanging partitions by request rate

@@ -51,3 +51,39 @@ The rule about interruptions is deleted. A delta costs about 35 µs and a row 14
 
 An estimate can precede a slowdown, and `StalledEpochTest` fails three queries without a limit on the count. But a limit of 8,192 deltas for every epoch would make gaps of the live epochs of a bulk load.
 So it applies only to an epoch whose seal follows 3 s without one.
+
+A source keeps its full backlog for 30 s of silence. Scenarios of the simulator and small local clusters keep 3 s, because their splits are short and must still reach the catch-up.
+
+| Scenario | Before | Now |
+| --- | --- | --- |
+| *gap*: some partitions have no majority for 5 s | A lag of 5.6 s after 20 s | 0.8 s |
+| *silence*: the same for a hot key, for 6 s | A catch-up, and a p99 of 8.1 s | No catch-up, and 6.5 s |
+| *cut*: a split of 20 s | Three catch-ups. The lag was normal within 10 s, and the writes' p99 57 ms. | None. It is normal within 5 s, and the p99 is 22 ms. |
+
+## A hot key
+
+With the window alone, *hot* still reached a lag of 8.5 s. Two more changes together took it to 1.9 s.
+
+**The estimate.** Requests merge a hot key's deltas before the background does, and those deltas were not counted. So each of them was expected to cost as much as a cold key's.
+
+**The stream's window.** An acknowledgment now says how long the receiver held the last run, and the sender adds its own shard's delay. A tenth of that time still counts as queueing, as for the rows of a catch-up, so that a receiver which is seconds behind slows its source.
+The subtraction never lowers the least round trip, or later samples would look like a queue. A status releases bytes, but gives no sample.
+
+A new subscription starts with its partition's share, unless it follows a cut or lags by over 20 epochs. That share can be megabytes, which a slow link took half a minute to deliver before the window had shrunk.
+So a queueing delay now first cuts the window to the bytes in flight.
+
+## Offers during a merge
+
+A leader offered nothing until its last admission was committed and merged. With slow logs, that lets only every second epoch admit anything. It now goes on while the unmerged deltas need little time.
+
+| Unmerged time allowed | *disk*: visibility p99, s | *disk*: page p50, ms | *hot*: failed writes of 40,000 |
+| --- | --- | --- | --- |
+| None | 2.24 | 29 | 0 |
+| 75 ms (chosen) | 1.56 | 152 | 0 |
+| 200 ms | 1.53 | 142 | 84 |
+
+A replica still merges one admission at a time, because overlapping merges would give the replicas different positions in the change feed.
+
+## The lag by stage
+
+Each shard reports once a second how far its slowest leader has come in each stage. The coordinator turns those epochs into ages with the origin's own times in the epoch summaries, so clock skew plays no part.

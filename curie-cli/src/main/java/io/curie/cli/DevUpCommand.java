@@ -54,6 +54,12 @@ final class DevUpCommand extends DirectoryCommand {
   @Option(names = "--cache-mib", paramLabel = "MIB", description = "Per node. Default: up to 256.")
   private @Nullable Integer cacheMebibytes;
 
+  @Option(
+      names = "--backlog-timeout-s",
+      paramLabel = "S",
+      description = "A longer split can end with a catch-up. Default: 30.")
+  private @Nullable Integer backlogTimeoutSeconds;
+
   @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For the nodes. Repeatable.")
   private @Nullable List<String> jvmOptions;
 
@@ -122,6 +128,7 @@ final class DevUpCommand extends DirectoryCommand {
         requireNonNullElse(linkMbit, base.linkMbit()),
         requireNonNullElse(heapMebibytes, base.heapMebibytes()),
         requireNonNullElse(cacheMebibytes, base.cacheMebibytes()),
+        backlogTimeoutSeconds == null ? base.backlogTimeoutSeconds() : backlogTimeoutSeconds,
         requireNonNullElse(jvmOptions, base.jvmOptions()));
   }
 }

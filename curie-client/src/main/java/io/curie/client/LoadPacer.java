@@ -76,13 +76,16 @@ public final class LoadPacer {
             ? TimeUnit.MILLISECONDS.toNanos(millis.asLong())
             : 0;
     long newAdmittedNanos = pollNanos - lagNanos;
-    if (lagNanos <= MAX_LAG_NANOS || Math.abs(newAdmittedNanos - admittedNanos) >= MIN_PROGRESS_NANOS) {
+    if (lagNanos <= MAX_LAG_NANOS
+        || Math.abs(newAdmittedNanos - admittedNanos) >= MIN_PROGRESS_NANOS) {
       admittedNanos = newAdmittedNanos;
       progressNanos = pollNanos;
     }
     // Once the load's own writes are admitted, the remaining lag has another cause.
     boolean hasAdmittedLoad = pauseStartNanos != null && newAdmittedNanos - pauseStartNanos >= 0;
-    if (lagNanos <= MAX_LAG_NANOS || hasAdmittedLoad || pollNanos - progressNanos >= PROGRESS_TIMEOUT_NANOS) {
+    if (lagNanos <= MAX_LAG_NANOS
+        || hasAdmittedLoad
+        || pollNanos - progressNanos >= PROGRESS_TIMEOUT_NANOS) {
       pauseStartNanos = null;
     } else if (pauseStartNanos == null) {
       pauseStartNanos = pollNanos;

@@ -248,7 +248,8 @@ public final class Leader implements Role {
     }
     if (transferTarget != null) {
       isTimeoutNowDue = true;
-      if (awaitsOnlyCommit(transferTarget) && transferCommitTicks < Timeouts.MAX_TRANSFER_COMMIT_TICKS) {
+      if (awaitsOnlyCommit(transferTarget)
+          && transferCommitTicks < Timeouts.MAX_TRANSFER_COMMIT_TICKS) {
         transferCommitTicks++;
       } else if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
         transferTarget = null;

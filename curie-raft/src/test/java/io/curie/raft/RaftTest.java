@@ -96,7 +96,8 @@ final class RaftTest implements RaftHost {
     long index = leader.propose(new byte[] {1});
     raft.flush();
     var reply =
-        new AppendReply(raft.getTerm(), AppendStatus.ACCEPTED, index, 0, Integrity.INTACT, true, true);
+        new AppendReply(
+            raft.getTerm(), AppendStatus.ACCEPTED, index, 0, Integrity.INTACT, true, true);
     raft.receive(1, reply);
     assertThat(leader.transferLeadership(1)).isTrue();
 

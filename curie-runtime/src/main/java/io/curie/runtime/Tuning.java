@@ -24,6 +24,7 @@ import java.time.Duration;
  *     lagging replicas
  * @param largeSiteNodeCount the node count from which a site bundles queries and shares counts
  * @param queryTurnMicros the length of a shard's turn to collect queries, or 0 to adapt it
+ * @param backlogTimeout the silence after which a site's backlog shrinks to {@code backlogBytes}
  */
 public record Tuning(
     long checkpointBytes,
@@ -39,7 +40,11 @@ public record Tuning(
     Duration feedRetention,
     long spooledLogBytes,
     int largeSiteNodeCount,
-    int queryTurnMicros) {
+    int queryTurnMicros,
+    Duration backlogTimeout) {
+  /** A shorter silence does not count as a cut. */
+  public static final Duration MIN_BACKLOG_TIMEOUT = Duration.ofSeconds(3);
+
   private static final int DEFAULT_LARGE_SITE_NODE_COUNT = 7;
   private static final int DEFAULT_STATUSES_PER_ROUND = 8;
   private static final int SPOOLED_PER_RETAINED_LOG_BYTE = 16;
@@ -59,11 +64,12 @@ public record Tuning(
           Duration.ofHours(12),
           SPOOLED_PER_RETAINED_LOG_BYTE * (32L << 20),
           DEFAULT_LARGE_SITE_NODE_COUNT,
-          /* queryTurnMicros= */ 0);
+          /* queryTurnMicros= */ 0,
+          Duration.ofSeconds(30));
 
   /**
-   * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and no
-   * {@code spooledLogBytes}.
+   * Creates bounds with the default {@code statusesPerRound}, a short {@code feedRetention} and
+   * {@code backlogTimeout}, and no {@code spooledLogBytes}.
    */
   public Tuning(
       long checkpointBytes,
@@ -89,30 +95,38 @@ public record Tuning(
         Duration.ofSeconds(10),
         /* spooledLogBytes= */ 0,
         DEFAULT_LARGE_SITE_NODE_COUNT,
-        /* queryTurnMicros= */ 0);
+        /* queryTurnMicros= */ 0,
+        MIN_BACKLOG_TIMEOUT);
   }
 
   public Tuning withStatusesPerRound(int count) {
-    return copyWith(count, spooledLogBytes, largeSiteNodeCount, queryTurnMicros);
+    return copyWith(count, spooledLogBytes, largeSiteNodeCount, queryTurnMicros, backlogTimeout);
   }
 
   public Tuning withSpooledLogBytes(long sizeBytes) {
-    return copyWith(statusesPerRound, sizeBytes, largeSiteNodeCount, queryTurnMicros);
+    return copyWith(
+        statusesPerRound, sizeBytes, largeSiteNodeCount, queryTurnMicros, backlogTimeout);
   }
 
   public Tuning withLargeSiteNodeCount(int count) {
-    return copyWith(statusesPerRound, spooledLogBytes, count, queryTurnMicros);
+    return copyWith(statusesPerRound, spooledLogBytes, count, queryTurnMicros, backlogTimeout);
   }
 
   public Tuning withQueryTurnMicros(int micros) {
-    return copyWith(statusesPerRound, spooledLogBytes, largeSiteNodeCount, micros);
+    return copyWith(statusesPerRound, spooledLogBytes, largeSiteNodeCount, micros, backlogTimeout);
+  }
+
+  public Tuning withBacklogTimeout(Duration timeout) {
+    return copyWith(
+        statusesPerRound, spooledLogBytes, largeSiteNodeCount, queryTurnMicros, timeout);
   }
 
   private Tuning copyWith(
       int newStatusesPerRound,
       long newSpooledLogBytes,
       int newLargeSiteNodeCount,
-      int newQueryTurnMicros) {
+      int newQueryTurnMicros,
+      Duration newBacklogTimeout) {
     return new Tuning(
         checkpointBytes,
         retainedLogBytes,
@@ -127,7 +141,8 @@ public record Tuning(
         feedRetention,
         newSpooledLogBytes,
         newLargeSiteNodeCount,
-        newQueryTurnMicros);
+        newQueryTurnMicros,
+        newBacklogTimeout);
   }
 
   /** Returns the size up to which a partition's received deltas may wait for a shared append. */
@@ -165,7 +180,8 @@ public record Tuning(
         feedRetention,
         SPOOLED_PER_RETAINED_LOG_BYTE * memory.getRetainedLogBytes(),
         DEFAULT_LARGE_SITE_NODE_COUNT,
-        /* queryTurnMicros= */ 0);
+        /* queryTurnMicros= */ 0,
+        DEFAULT.backlogTimeout);
   }
 
   public MemoryBudget getMemory() {

@@ -74,6 +74,7 @@ public final class ClusterInitializer {
             NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
             NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
             NodeConfig.DEFAULT_CHANGE_FEED_HOURS,
+            NodeConfig.DEFAULT_BACKLOG_TIMEOUT_SECONDS,
             StartUnconfirmed.DEFAULT,
             List.of());
     CertificateAuthority authority = useTls ? CertificateAuthority.create(directory) : null;

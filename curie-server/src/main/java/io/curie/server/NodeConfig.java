@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param auditMebibytes disk space for the audit log; 0 disables it
  * @param scrubPeriodMinutes the time between two passes of the background scrub
  * @param changeFeedHours the time for which the change feed retains each change
+ * @param backlogTimeoutSeconds see {@link Tuning#backlogTimeout}
  */
 public record NodeConfig(
     int site,
@@ -37,6 +38,7 @@ public record NodeConfig(
     int auditMebibytes,
     int scrubPeriodMinutes,
     int changeFeedHours,
+    int backlogTimeoutSeconds,
     StartUnconfirmed startUnconfirmed,
     List<DialOverride> dialOverrides) {
   public static final int DEFAULT_CACHE_MEBIBYTES = 256;
@@ -45,6 +47,10 @@ public record NodeConfig(
       (int) Tuning.DEFAULT.scrubPeriod().toMinutes();
   public static final int DEFAULT_CHANGE_FEED_HOURS =
       (int) Tuning.DEFAULT.feedRetention().toHours();
+  public static final int DEFAULT_BACKLOG_TIMEOUT_SECONDS =
+      (int) Tuning.DEFAULT.backlogTimeout().toSeconds();
+  public static final int MIN_BACKLOG_TIMEOUT_SECONDS =
+      (int) Tuning.MIN_BACKLOG_TIMEOUT.toSeconds();
 
   /** The PEM files that secure both listeners and all outgoing connections. */
   public record Tls(Path caCertificate, Path certificate, Path privateKey) {}
@@ -115,6 +121,10 @@ public record NodeConfig(
         });
   }
 
+  public NodeConfig withBacklogTimeoutSeconds(int seconds) {
+    return copyWith(copy -> copy.backlogTimeoutSeconds = seconds);
+  }
+
   public NodeConfig withDialOverrides(List<DialOverride> newOverrides) {
     return copyWith(copy -> copy.dialOverrides = List.copyOf(newOverrides));
   }
@@ -156,6 +166,7 @@ public record NodeConfig(
         copy.auditMebibytes,
         scrubPeriodMinutes,
         changeFeedHours,
+        copy.backlogTimeoutSeconds,
         startUnconfirmed,
         copy.dialOverrides);
   }
@@ -171,6 +182,7 @@ public record NodeConfig(
     @Nullable ProviderSettings oidc = oidc();
     int cacheMebibytes = cacheMebibytes();
     int auditMebibytes = auditMebibytes();
+    int backlogTimeoutSeconds = backlogTimeoutSeconds();
     List<DialOverride> dialOverrides = dialOverrides();
   }
 }

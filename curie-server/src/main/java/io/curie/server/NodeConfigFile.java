@@ -76,6 +76,10 @@ final class NodeConfigFile {
         section.has("change_feed_hours")
             ? section.readInt("change_feed_hours", 1, 168)
             : NodeConfig.DEFAULT_CHANGE_FEED_HOURS,
+        section.has("backlog_timeout_seconds")
+            ? section.readInt(
+                "backlog_timeout_seconds", NodeConfig.MIN_BACKLOG_TIMEOUT_SECONDS, 3600)
+            : NodeConfig.DEFAULT_BACKLOG_TIMEOUT_SECONDS,
         section.has("start_unconfirmed")
             ? section.readString("start_unconfirmed", StartUnconfirmed::parse)
             : StartUnconfirmed.DEFAULT,
@@ -191,6 +195,10 @@ final class NodeConfigFile {
     tree.put("audit_mebibytes", config.auditMebibytes());
     tree.put("scrub_period_minutes", config.scrubPeriodMinutes());
     tree.put("change_feed_hours", config.changeFeedHours());
+    // Release 0.3.1 refuses the setting, and may still read this file during an upgrade.
+    if (config.backlogTimeoutSeconds() != NodeConfig.DEFAULT_BACKLOG_TIMEOUT_SECONDS) {
+      tree.put("backlog_timeout_seconds", config.backlogTimeoutSeconds());
+    }
     tree.put("start_unconfirmed", config.startUnconfirmed().toString());
     tree.put("admin_token_sha256", config.adminTokenSha256());
     Tls tls = config.tls();

@@ -75,9 +75,10 @@ final class ShardHost implements Backend {
             network.getAddress(),
             config.cluster(),
             Tuning.forHeap(
-                memory.heapBytes(),
-                Duration.ofMinutes(config.scrubPeriodMinutes()),
-                Duration.ofHours(config.changeFeedHours())),
+                    memory.heapBytes(),
+                    Duration.ofMinutes(config.scrubPeriodMinutes()),
+                    Duration.ofHours(config.changeFeedHours()))
+                .withBacklogTimeout(Duration.ofSeconds(config.backlogTimeoutSeconds())),
             loop,
             loop.getScheduler(),
             random,

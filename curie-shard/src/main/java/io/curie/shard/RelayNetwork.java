@@ -10,6 +10,7 @@ import io.curie.shard.RelayMessage.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,12 @@ final class RelayNetwork implements Network {
   /** The ticks between two pings of a peer in this site that answers. */
   private static final int PING_PERIOD_TICK_COUNT = 8;
 
+  /** Each peer that answers is pinged in this many ticks. */
+  private static final int ROUND_TRIP_PERIOD_TICK_COUNT = PING_PERIOD_TICK_COUNT + 2;
+
+  /** Pauses of the peers can cause a few longer round trips, so those are checked by more pings. */
+  private static final long MAX_NORMAL_ROUND_TRIP_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final int MAX_IDLE_TICK_COUNT = 240;
 
   /**
@@ -77,11 +84,6 @@ final class RelayNetwork implements Network {
 
     /** Whether a direct ping has been answered late, which overload of either end also causes. */
     boolean isSlow;
-
-    /** The last two direct round trips, or 0. */
-    long roundTripNanos;
-
-    long previousRoundTripNanos;
 
     int ageTickCount;
     int idleTickCount;
@@ -114,6 +116,12 @@ final class RelayNetwork implements Network {
 
   /** The peers for which this tick has searched a relay. */
   private int searchedPeerCount;
+
+  private long tickCount;
+
+  // The least direct round trips within the site, in the running period and in the one before.
+  private long leastRoundTripNanos = Long.MAX_VALUE;
+  private long previousRoundTripNanos = Long.MAX_VALUE;
 
   /** {@code receiver} gets each message for this shard, with its original sender. */
   RelayNetwork(
@@ -151,18 +159,13 @@ final class RelayNetwork implements Network {
   }
 
   /**
-   * Returns half of the least recent round trip within the site. It is high only if all links of
-   * this shard are slow, and not beside one slow peer.
+   * Returns half of the least round trip of the last seconds. It is high only if all links of this
+   * shard are slow all the time, and not beside slow or stalling peers.
    */
   private Duration getLinkDelay() {
-    return Duration.ofNanos(
-        peers.values().stream()
-                .filter(peer -> peer.address.site() == address.site() && peer.roundTripNanos > 0)
-                .filter(peer -> peer.isSlow || peer.ageTickCount <= 2 * PING_PERIOD_TICK_COUNT)
-                .mapToLong(peer -> Math.min(peer.roundTripNanos, peer.previousRoundTripNanos))
-                .min()
-                .orElse(0)
-            / 2);
+    return previousRoundTripNanos == Long.MAX_VALUE
+        ? Duration.ZERO
+        : Duration.ofNanos(Math.min(leastRoundTripNanos, previousRoundTripNanos) / 2);
   }
 
   boolean isRelayed(Address destination) {
@@ -270,7 +273,11 @@ final class RelayNetwork implements Network {
         peers.computeIfAbsent(source, Peer::new).isProbed = true;
       }
     } else if (isDirect) {
-      recordDirectReply(source, message.processId(), probe);
+      if (source.site() == address.site()) {
+        long roundTripNanos = host.clock().getMonotonicNanos() - probe.sendNanos();
+        leastRoundTripNanos = Math.clamp(roundTripNanos, 0, leastRoundTripNanos);
+      }
+      recordDirectReply(source, message.processId(), isLate(source, probe));
     } else {
       recordWorkingRoute(route.reversed(), isLate(source, probe));
     }
@@ -293,23 +300,17 @@ final class RelayNetwork implements Network {
         && host.clock().getMonotonicNanos() - reply.sendNanos() > TICK.toNanos();
   }
 
-  private void recordDirectReply(Address source, long sourceProcessId, Probe reply) {
+  private void recordDirectReply(Address source, long sourceProcessId, boolean isLate) {
     Peer peer = peers.get(source);
-    if (peer == null) {
-      return;
-    }
-    Peer updated = peer;
-    if (isLate(source, reply)) {
+    if (peer != null && isLate) {
       peer.silentTickCount = 0;
       peer.isSlow = true;
-    } else {
-      updated = new Peer(source);
-      updated.directProcessId = sourceProcessId;
-      updated.idleTickCount = peer.idleTickCount;
-      peers.put(source, updated);
+    } else if (peer != null) {
+      var direct = new Peer(source);
+      direct.directProcessId = sourceProcessId;
+      direct.idleTickCount = peer.idleTickCount;
+      peers.put(source, direct);
     }
-    updated.previousRoundTripNanos = peer.roundTripNanos;
-    updated.roundTripNanos = host.clock().getMonotonicNanos() - reply.sendNanos();
   }
 
   private void recordWorkingRoute(List<Address> route, boolean isLate) {
@@ -330,6 +331,18 @@ final class RelayNetwork implements Network {
   private void tick() {
     peers.values().removeIf(peer -> peer.idleTickCount > MAX_IDLE_TICK_COUNT);
     searchedPeerCount = 0;
+    if (++tickCount % ROUND_TRIP_PERIOD_TICK_COUNT == 0) {
+      previousRoundTripNanos = leastRoundTripNanos;
+      leastRoundTripNanos = Long.MAX_VALUE;
+    }
+    if (leastRoundTripNanos > MAX_NORMAL_ROUND_TRIP_NANOS
+        && leastRoundTripNanos != Long.MAX_VALUE) {
+      peers.values().stream()
+          .filter(peer -> peer.address.site() == address.site() && !peer.isProbed)
+          .filter(peer -> peer.idleTickCount <= MAX_PROBED_IDLE_TICK_COUNT)
+          .max(Comparator.comparingInt(peer -> peer.ageTickCount))
+          .ifPresent(peer -> peer.isProbed = true);
+    }
     for (Peer peer : peers.values()) {
       if (peer.idleTickCount++ == 0 && ++peer.silentTickCount >= MAX_SILENT_TICK_COUNT) {
         peer.isProbed = true;

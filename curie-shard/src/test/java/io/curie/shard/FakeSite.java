@@ -164,7 +164,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             List.of(),
             register,
             List.of(FormatVersion.CURRENT, FormatVersion.CURRENT),
- List.of());
+            List.of());
     IntStream.range(0, nodeCount).forEach(this::startRouters);
     scheduler.repeat(Duration.ofMillis(20), this::endEpoch);
     execute(new Request.PutTable(TABLE, false), Response.Done.class);

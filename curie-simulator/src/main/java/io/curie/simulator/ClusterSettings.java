@@ -32,7 +32,10 @@ record ClusterSettings(
   private static final int LARGE_NODE_COUNT = 12;
   private static final int LARGE_PARTITION_COUNT = 64;
 
-  /** Returns settings with 80 ms round trips between sites and fast disks. */
+  /**
+   * Returns settings with 80 ms round trips between sites and fast disks. Their backlog timeout is
+   * the shortest, so that a scenario reaches a catch-up after a split of a few seconds.
+   */
   static ClusterSettings of(
       int siteCount, int nodeCount, int partitionCount, int shardCount, Tuning tuning) {
     return new ClusterSettings(
@@ -40,7 +43,7 @@ record ClusterSettings(
         nodeCount,
         partitionCount,
         shardCount,
-        tuning,
+        tuning.withBacklogTimeout(Tuning.MIN_BACKLOG_TIMEOUT),
         100_000,
         40_000_000,
         1_500_000,
@@ -106,6 +109,9 @@ record ClusterSettings(
     // Half of the sites start at the threshold, or cross it with their first added node.
     if (tuning.checkpointBytes() % 2 == 0) {
       tuning = tuning.withLargeSiteNodeCount(nodeCount + (tuning.backlogBytes() % 4 == 0 ? 1 : 0));
+    }
+    if (tuning.chunkBytes() % 3 == 0) {
+      tuning = tuning.withBacklogTimeout(Tuning.DEFAULT.backlogTimeout());
     }
     // The load of a simulation is too low to start turns by itself.
     if (tuning.changeFeedBytes() % 3 != 0) {

@@ -95,7 +95,9 @@ final class EvacuationTest {
     Update update = Update.builder().increment("count", 1).build();
     for (int index = 0; index < 10 * secondCount; index++) {
       sites.cluster.submit(
-          0, new Request.UpdateRecord(Schema.TABLE, sites.findKey(index % 4), update, null), _ -> {});
+          0,
+          new Request.UpdateRecord(Schema.TABLE, sites.findKey(index % 4), update, null),
+          _ -> {});
       sites.runSeconds(0.1);
     }
   }

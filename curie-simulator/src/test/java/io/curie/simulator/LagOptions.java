@@ -26,7 +26,8 @@ final class LagOptions {
   /**
    * The lists have node ids in each of the first {@code faultySites} sites. A stalled node pauses
    * for 100 ms to {@code maxStallMillis}, on average once per {@code stallIntervalMillis}. A cut
-   * separates the first two sites from the others. {@code linkKibibytes} per second pass in each direction between the last two sites.
+   * separates the first two sites from the others. {@code linkKibibytes} per second pass in each
+   * direction between the last two sites.
    */
   private static final String FAULTS =
       "faultySites=5 slow= slowdown=4 stalled= stallIntervalMillis=5000 maxStallMillis=2000 down="
@@ -84,14 +85,15 @@ final class LagOptions {
   private static Tuning createTuning(int chunkBytes) {
     Tuning base = Tuning.DEFAULT;
     return new Tuning(
-        base.checkpointBytes(),
-        base.retainedLogBytes(),
-        base.backlogBytes() * chunkBytes / base.chunkBytes(),
-        base.changeIndexKeyCount(),
-        base.changeFeedBytes(),
-        chunkBytes,
-        base.retainedEpochCount(),
-        base.heapBytes(),
-        base.scrubPeriod());
+            base.checkpointBytes(),
+            base.retainedLogBytes(),
+            base.backlogBytes() * chunkBytes / base.chunkBytes(),
+            base.changeIndexKeyCount(),
+            base.changeFeedBytes(),
+            chunkBytes,
+            base.retainedEpochCount(),
+            base.heapBytes(),
+            base.scrubPeriod())
+        .withBacklogTimeout(base.backlogTimeout());
   }
 }

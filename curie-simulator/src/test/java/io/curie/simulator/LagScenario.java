@@ -27,7 +27,8 @@ enum LagScenario {
   /** A split of 20 s, on nodes that are half busy. */
   CUT(Base.SMALL + " seconds=45 writes=1000 storeMicros=150 cutSeconds=20"),
   /** One link of ten has half the bandwidth that its streams need. */
-  LINK("nodes=3 partitions=12 chunkBytes=65536 cost=4 storeMicros=20 writes=1000 printSeconds=2 seconds=40 linkKibibytes=190"),
+  LINK(
+      "nodes=3 partitions=12 chunkBytes=65536 cost=4 storeMicros=20 writes=1000 printSeconds=2 seconds=40 linkKibibytes=190"),
   /** Two logs of the same partitions take a second for each operation. */
   SYNC(Base.SMALL + " faultySites=1 slowDisk=0,1 logDelayMillis=1000"),
   /** One site takes a bulk load, and another has slow nodes. */

@@ -295,7 +295,10 @@ final class SlowLinkTest {
         .getNetwork()
         .addObserver(
             (from, to, message) -> {
-              if (from.site() == 0 && to.site() == 1 && message instanceof Batch batch && batch.runs().getFirst().run().getByteCount() > 0) {
+              if (from.site() == 0
+                  && to.site() == 1
+                  && message instanceof Batch batch
+                  && batch.runs().getFirst().run().getByteCount() > 0) {
                 hasSent.set(true);
               }
             });

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 final class SlowPathTest {
   @Test
   void outageOfTheSourceOfACatchUpDoesNotStopTheConnectedSites() {
-    var sites = new ScriptedCluster(1, ClusterSettings.of(3, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    var sites =
+        new ScriptedCluster(1, ClusterSettings.of(3, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
     SimulatedNetwork network = sites.cluster.getNetwork();
     // One more epoch of site 2 is on its way to site 0 when the split begins.
     List<Runnable> queuedDeltas = new ArrayList<>();

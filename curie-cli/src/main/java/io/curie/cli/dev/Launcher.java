@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Configures and starts the processes of a local cluster. */
 record Launcher(DevDirectory directory) {
@@ -57,6 +58,10 @@ record Launcher(DevDirectory directory) {
         Path configFile = directory.getConfigFile(id);
         NodeConfig.read(configFile)
             .withBudgets(state.options().cacheMebibytes(), AUDIT_MEBIBYTES)
+            .withBacklogTimeoutSeconds(
+                Objects.requireNonNullElse(
+                    state.options().backlogTimeoutSeconds(),
+                    NodeConfig.DEFAULT_BACKLOG_TIMEOUT_SECONDS))
             .withDialOverrides(state.getPorts().listDialOverrides(id.site()))
             .write(configFile);
         process.start(

@@ -175,7 +175,7 @@ public record SiteLayout(
             | (isDrained ? DRAINED_FLAG : 0)
             | (isCatchingUp ? CATCHING_UP_FLAG : 0)
             | (formatVersions.isEmpty() ? 0 : FORMAT_VERSIONS_FLAG)
- | (evacuations.isEmpty() ? 0 : EVACUATIONS_FLAG));
+            | (evacuations.isEmpty() ? 0 : EVACUATIONS_FLAG));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     EndedActorsCodec.encode(endedActors, writer);
@@ -229,6 +229,8 @@ public record SiteLayout(
         reader.readList(SiteLayoutMoveCodec::decode),
         SiteLayoutRegisterConfigCodec.decode(reader),
         decodeFormatVersions(flags, reader),
- (flags & EVACUATIONS_FLAG) == 0 ? List.of() : reader.readList(SiteLayoutEvacuationCodec::decode));
+        (flags & EVACUATIONS_FLAG) == 0
+            ? List.of()
+            : reader.readList(SiteLayoutEvacuationCodec::decode));
   }
 }

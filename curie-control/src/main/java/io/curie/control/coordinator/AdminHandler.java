@@ -135,7 +135,8 @@ final class AdminHandler {
       case SITE_DRAIN, SITE_RESUME -> commitKeyedEdit(request, () -> planDrain(request), onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->
-          onResult.accept(new NodeOperations(layout, arguments).checkStop(nodes, weights.listReducedWeights()));
+          onResult.accept(
+              new NodeOperations(layout, arguments).checkStop(nodes, weights.listReducedWeights()));
       default ->
           commitKeyedEdit(
               request, () -> new NodeOperations(layout, arguments).planEdit(operation), onResult);

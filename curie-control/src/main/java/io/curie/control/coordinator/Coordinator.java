@@ -344,7 +344,7 @@ public final class Coordinator {
               environment.tuning().statusesPerRound(),
               state.getLayout().nodes().size() * environment.cluster().shardCount(),
               progress.countPartitionsWithWork()),
- weights.getMedianDelay());
+          weights.getMedianDelay());
     }
   }
 

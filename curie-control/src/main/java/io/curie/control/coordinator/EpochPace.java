@@ -20,15 +20,14 @@ final class EpochPace {
   /** The fixed costs of epochs justify no more; see journal/stream-cost.md. */
   private static final long MAX_ECONOMIC_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long MAX_GRANT_NANOS =
-      Duration.ofMillis(500).toNanos();
+  private static final long MAX_GRANT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Leaves a sixth of the writes without a grant. */
   private static final int MAX_GRANT_TO_TURNOVER_RATIO = 5;
 
   /**
-   * The ratio rises by 1 for each such delay of the median shard. While the shards are prompt, so is
-   * the register, and longer grants would only delay the visibility of writes.
+   * The ratio rises by 1 for each such delay of the median shard. While the shards are prompt, so
+   * is the register, and longer grants would only delay the visibility of writes.
    */
   private static final long DELAY_NANOS_PER_RATIO = 1_500_000;
 
@@ -145,7 +144,8 @@ final class EpochPace {
     var delays =
         releaseDelays.values().stream().mapToLong(delay -> delay.median).summaryStatistics();
     double ratio =
-        Math.min(MAX_GRANT_TO_TURNOVER_RATIO, (double) shardDelay.toNanos() / DELAY_NANOS_PER_RATIO);
+        Math.min(
+            MAX_GRANT_TO_TURNOVER_RATIO, (double) shardDelay.toNanos() / DELAY_NANOS_PER_RATIO);
     long meanGrantNanos = Math.min((long) (ratio * turnover.median), MAX_GRANT_NANOS);
     releaseOffsetNanos =
         Math.max(

@@ -149,8 +149,9 @@ final class LagTracker {
   }
 
   /**
-   * Returns how long ago the oldest epoch of this site ended that a connected site has not admitted.
-   * A site in a catch-up does not count, because a pause of the writes would not end that sooner.
+   * Returns how long ago the oldest epoch of this site ended that a connected site has not
+   * admitted. A site in a catch-up does not count, because a pause of the writes would not end that
+   * sooner.
    */
   long measureOutboundMillis() {
     int actor = state.getEpoch().actor();

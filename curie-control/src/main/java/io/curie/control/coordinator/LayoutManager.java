@@ -4,16 +4,16 @@ import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.Move;
 import io.curie.control.coordinator.ControlCommand.SetLayout;
 import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
-import io.curie.crdt.Actor;
-import io.curie.protocol.FormatVersion;
 import io.curie.control.layout.EvacuationPlanner;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Rebalancer;
 import io.curie.control.register.RegisterClient;
+import io.curie.crdt.Actor;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.ProposalListener;
+import io.curie.protocol.FormatVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -129,7 +129,9 @@ final class LayoutManager {
         && proposedLayout.getFormatVersion(site) >= FormatVersion.V6
         && mayBalance()
         && state.getEpoch().catchUp() == null
-        && proposedLayout.drainedNodeIds().containsAll(nodes.listUnconfirmedNodes(proposedLayout))) {
+        && proposedLayout
+            .drainedNodeIds()
+            .containsAll(nodes.listUnconfirmedNodes(proposedLayout))) {
       planner.startEvacuation(slowNodeIds, nodes.getHostStatuses(proposedLayout));
     }
   }

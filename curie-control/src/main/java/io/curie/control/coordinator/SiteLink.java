@@ -18,7 +18,7 @@ final class SiteLink {
   /** After this silence, updates also go to other nodes, in case the coordinator has moved. */
   private static final long PROBE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
-  /** No shorter interruption makes a site drop its backlog. */
+  /** A shorter interruption never makes a site drop its backlog. */
   private static final Duration CUT_DURATION = Duration.ofSeconds(3);
 
   private static final Duration EPOCH_TIMEOUT = Duration.ofSeconds(10);

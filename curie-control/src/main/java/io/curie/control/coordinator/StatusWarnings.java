@@ -49,7 +49,8 @@ final class StatusWarnings {
                           .sorted()
                           .toList())));
     }
-    List<Integer> evacuatedIds = layout.drainedNodeIds().stream().filter(layout::isEvacuated).toList();
+    List<Integer> evacuatedIds =
+        layout.drainedNodeIds().stream().filter(layout::isEvacuated).toList();
     if (!evacuatedIds.isEmpty()) {
       warnings.add(
           createWarning(

@@ -214,15 +214,20 @@ final class WeightController {
     Map<Integer, Boolean> verdictsByNode = new TreeMap<>();
     for (Shard shard : shards.values()) {
       verdictsByNode.merge(
-          shard.address.node(), shard.unloadedRoundCount >= PERSISTENT_ROUND_COUNT, Boolean::logicalAnd);
+          shard.address.node(),
+          shard.unloadedRoundCount >= PERSISTENT_ROUND_COUNT,
+          Boolean::logicalAnd);
     }
     return verdictsByNode.keySet().stream().filter(verdictsByNode::get).toList();
   }
 
   /** Returns the median of the delays that the shards have last reported. */
   Duration getMedianDelay() {
-    long[] delays = shards.values().stream().mapToLong(shard -> shard.delayMicros).sorted().toArray();
-    return delays.length == 0 ? Duration.ZERO : Duration.of(delays[delays.length / 2], ChronoUnit.MICROS);
+    long[] delays =
+        shards.values().stream().mapToLong(shard -> shard.delayMicros).sorted().toArray();
+    return delays.length == 0
+        ? Duration.ZERO
+        : Duration.of(delays[delays.length / 2], ChronoUnit.MICROS);
   }
 
   /** Records that the site is receiving or writing back a catch-up. */

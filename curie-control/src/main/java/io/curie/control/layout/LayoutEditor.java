@@ -264,6 +264,6 @@ public final class LayoutEditor {
         List.copyOf(moves.values()),
         register,
         listFormatVersions(),
- List.copyOf(evacuations.values()));
+        List.copyOf(evacuations.values()));
   }
 }

@@ -145,7 +145,8 @@ public final class PartitionLeader {
             proposer);
     reporter =
         new ProgressReporter(
-            services.epochs(), services.admissionBudget(),
+            services.epochs(),
+            services.admissionBudget(),
             group,
             state,
             grant,

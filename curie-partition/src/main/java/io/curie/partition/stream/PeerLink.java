@@ -6,6 +6,7 @@ import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
+import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,8 @@ public final class PeerLink {
    */
   private static final long LINK_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
 
-  /** Silence after which the site counts as cut off, and its backlog is no longer retained. */
-  static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  /** Silence after which the site counts as cut off. */
+  static final long DISCONNECT_TIMEOUT_NANOS = Tuning.MIN_BACKLOG_TIMEOUT.toNanos();
 
   /** The time in which the links that a cut has affected normally all return. */
   private static final long RECONNECTION_NANOS = Duration.ofSeconds(2).toNanos();
@@ -175,6 +176,14 @@ public final class PeerLink {
 
   boolean isDisconnected() {
     return getSilenceNanos() >= DISCONNECT_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Returns whether the site's backlog is no longer retained. A shorter silence may be that of one
+   * stalled partition, and a stream repairs it for less than a catch-up.
+   */
+  boolean hasBacklogExpired() {
+    return getSilenceNanos() >= environment.tuning().backlogTimeout().toNanos();
   }
 
   long getSealedEpoch(int actor) {

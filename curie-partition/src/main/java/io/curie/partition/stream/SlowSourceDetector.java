@@ -60,7 +60,8 @@ final class SlowSourceDetector {
     }
     if (last != null
         && receivedEpoch < last.otherEpoch()
-        && receivedEpoch - last.receivedEpoch() < MIN_DRAIN_RATIO * (otherEpoch - last.otherEpoch())) {
+        && receivedEpoch - last.receivedEpoch()
+            < MIN_DRAIN_RATIO * (otherEpoch - last.otherEpoch())) {
       avoidLink(source, nowNanos);
       backlogIntervalNanos = Math.min(2 * backlogIntervalNanos, MAX_BACKLOG_INTERVAL_NANOS);
       sample = null;
@@ -79,8 +80,10 @@ final class SlowSourceDetector {
 
   /** The time doubles with each relapse. Its random part makes the partitions return one by one. */
   private void avoidLink(PeerLink link, long nowNanos) {
-    boolean isRelapse = link.equals(avoidedLink) && nowNanos - avoidanceEndNanos < MAX_AVOIDANCE_NANOS;
-    avoidanceNanos = isRelapse ? Math.min(2 * avoidanceNanos, MAX_AVOIDANCE_NANOS) : MIN_AVOIDANCE_NANOS;
+    boolean isRelapse =
+        link.equals(avoidedLink) && nowNanos - avoidanceEndNanos < MAX_AVOIDANCE_NANOS;
+    avoidanceNanos =
+        isRelapse ? Math.min(2 * avoidanceNanos, MAX_AVOIDANCE_NANOS) : MIN_AVOIDANCE_NANOS;
     avoidedLink = link;
     avoidanceEndNanos = nowNanos + avoidanceNanos + environment.random().nextLong(avoidanceNanos);
   }

@@ -294,7 +294,7 @@ public final class StreamExchange {
     boolean isAnySiteCutOff = false;
     for (PeerLink link : links) {
       Status status = link.getStatus();
-      if (link.isDisconnected()) {
+      if (link.hasBacklogExpired() || (link.isDisconnected() && link.isRetired())) {
         isAnySiteCutOff |= !link.isRetired();
       } else if (status == null) {
         return VersionVector.EMPTY;
@@ -356,7 +356,8 @@ public final class StreamExchange {
         || !sent.isInboundLinkUp()
         || sent.hasAllSeals() != hasAllSeals
         || (received.subscriptions().get(localActor) == 0
-            && received.sealedEpochs().get(localActor) > received.admittedEpochs().get(localActor))) {
+            && received.sealedEpochs().get(localActor)
+                > received.admittedEpochs().get(localActor))) {
       return true;
     }
     for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {

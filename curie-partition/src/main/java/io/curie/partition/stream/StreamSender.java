@@ -92,7 +92,8 @@ final class StreamSender {
       int actor = subscriptionIds.getActor(index);
       long subscriptionId = subscriptionIds.getCounter(index);
       Subscription subscription =
-          subscriptions.computeIfAbsent(actor, _ -> new Subscription(subscriptionId, openFlow(status, actor)));
+          subscriptions.computeIfAbsent(
+              actor, _ -> new Subscription(subscriptionId, openFlow(status, actor)));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.release(receivedSequence);
       subscription.acknowledgedSequence =

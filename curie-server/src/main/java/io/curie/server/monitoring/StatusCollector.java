@@ -25,7 +25,8 @@ final class StatusCollector implements MultiCollector {
           "rebuild_space",
           "release_mismatch",
           "incompatible_release",
-          "replication_lag", "slow_node");
+          "replication_lag",
+          "slow_node");
 
   private final Supplier<Value> statusSource;
 

@@ -500,6 +500,7 @@ final class PeerTransportTest {
                       0,
                       own.scrubPeriodMinutes(),
                       own.changeFeedHours(),
+                      own.backlogTimeoutSeconds(),
                       own.startUnconfirmed(),
                       List.of());
             });
