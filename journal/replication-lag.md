@@ -45,6 +45,16 @@ The window is at most four times the deltas behind the estimate, so that a cold 
 The cause was the rule that lengthens the slices of an overdue merge by up to 10 ms: it did so also on an idle shard, where slices of 0.3 ms already give the merge nearly all the time.
 The extension is now at most three times the shard's other work, which still gives a merge 80% of the shard.
 
+## The pace of a drain
+
+**Wrong guess:** that the window alone is enough. A backlog was then replayed in full windows, one after another. On real nodes at half of their capacity, merges rose from 7% to 70% of a shard for 3 s, and 11,474 requests got `overloaded`.
+`OverloadTest` showed the same, with requests of 340 to 500 ms.
+
+So an admission is paced again, but by a rule that cannot fall behind: 1.5 times the epochs that were sealed since the last admission, and further ones by the shard's spare time.
+It counts epochs, because every batch names the newest seal, whereas the count of the source's deltas is as old as its last status. An interval counts as at most twice the previous one, so the first admission after a cut is small, and rare admissions on a slow site still keep up.
+
+The background share was tried as the spare time first. It decays to a tenth while no background work runs, and *cut* still had a lag of 12 s after 20 s. The measured idle time replaced it.
+
 ## Gaps
 
 The rule about interruptions is deleted. A delta costs about 35 µs and a row 140 µs, so a catch-up is cheaper only above four deltas per key. An epoch is a gap if it exceeds the memory or 3 s of merging.

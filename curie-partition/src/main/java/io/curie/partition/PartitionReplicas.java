@@ -133,6 +133,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
     services
         .admissionBudget()
         .setReplicaCounts(replicas.size(), services.statusPacer().getLeaderCount());
+    services.admissionBudget().recordIdleTime(services.environment().scheduler().getIdleNanos());
     replicas.values().forEach(replica -> replica.getLeadership().runPeriodicTasks());
     List<StagedRowsView> rows =
         replicas.values().stream()

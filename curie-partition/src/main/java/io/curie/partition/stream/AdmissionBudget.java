@@ -22,6 +22,9 @@ public final class AdmissionBudget {
   /** A leader offers further epochs while the shard's unmerged ones need at most this time. */
   private static final long MAX_PIPELINED_NANOS = Duration.ofMillis(75).toNanos();
 
+  /** The part of its time in which a shard without idle time reduces a lag. */
+  private static final double MIN_SPARE_FRACTION = 0.1;
+
   /** A window is at most this multiple of the deltas on which the estimate is based. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 4;
 
@@ -49,6 +52,9 @@ public final class AdmissionBudget {
   private long mergeNanos;
   private double replicasPerLeader = REPLICAS_PER_LEADER;
   private int leaderCount = 1;
+  private double idleFraction = 1;
+  private long sampledIdleNanos;
+  private long sampleNanos;
 
   public AdmissionBudget(Clock clock, Tuning tuning) {
     this.clock = clock;
@@ -78,6 +84,16 @@ public final class AdmissionBudget {
         leaderCount == 0 ? REPLICAS_PER_LEADER : (double) replicaCount / leaderCount;
   }
 
+  /** Samples the shard's total idle time. To be called several times a second. */
+  public void recordIdleTime(long totalIdleNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    double fraction =
+        (double) (totalIdleNanos - sampledIdleNanos) / Math.max(1, nowNanos - sampleNanos);
+    idleFraction = (idleFraction + Math.min(1, fraction)) / 2;
+    sampledIdleNanos = totalIdleNanos;
+    sampleNanos = nowNanos;
+  }
+
   /** An estimate that leaves every epoch to a catch-up would otherwise never be corrected. */
   void resetEstimate() {
     mergedDeltaCount = INITIAL_DELTA_COUNT;
@@ -98,6 +114,15 @@ public final class AdmissionBudget {
     int actorCount = countCompetingActors();
     long windowNanos = Math.min(WINDOW_NANOS, MAX_EXTRAPOLATION_FACTOR * mergeNanos);
     return new Size(estimateDeltaCount(windowNanos) / actorCount, maxBytes / actorCount);
+  }
+
+  /**
+   * Returns how many deltas of one actor's lag fit into the idle part of {@code durationNanos}.
+   * Those merges lower the idle time, so they settle at half of what the requests leave.
+   */
+  long getSpareDeltaCount(long durationNanos) {
+    long spareNanos = (long) (durationNanos * Math.max(MIN_SPARE_FRACTION, idleFraction));
+    return estimateDeltaCount(spareNanos) / countCompetingActors();
   }
 
   /** Returns whether a leader with {@code unmergedCount} admitted deltas may offer further ones. */

@@ -28,6 +28,20 @@ final class StagedEpochs {
     }
   }
 
+  /** The origin has sealed {@code epochCount} epochs in the time between two admissions. */
+  private record Interval(double epochCount, long nanos) {}
+
+  /**
+   * An admission covers this multiple of the epochs that an interval adds. So a lag drains even on
+   * a shard without spare time, and requests lose only a part of what the live stream takes anyway.
+   */
+  private static final double KEEP_UP_RATIO = 1.5;
+
+  /** An interval counts as at most this multiple of the previous one, because it may hold a cut. */
+  private static final int MAX_INTERVAL_GROWTH = 2;
+
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
   /** An epoch is admitted whole while queries wait, so one that takes longer is a gap. */
   private static final long MAX_EPOCH_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -56,6 +70,9 @@ final class StagedEpochs {
   private @Nullable CatchUp catchUp;
   private long admittedCatchUpId;
   private long admittedEpoch;
+  private long admissionNanos;
+  private long newestEpochAtAdmission;
+  private Interval previousInterval = new Interval(1, MIN_INTERVAL_NANOS);
 
   /** The last epoch that a source has sealed. */
   private long newestEpoch;
@@ -81,6 +98,9 @@ final class StagedEpochs {
     if (epoch.vector().get(actor) > admittedEpoch) {
       admittedEpoch = epoch.vector().get(actor);
       sizesByEpoch.headMap(admittedEpoch, /* inclusive= */ true).clear();
+      previousInterval = measureInterval();
+      admissionNanos = clock.getMonotonicNanos();
+      newestEpochAtAdmission = Math.max(newestEpoch, admittedEpoch);
     }
     if (catchUp != null && catchUp.isAdmitted() && catchUp.id() != admittedCatchUpId) {
       admittedCatchUpId = catchUp.id();
@@ -142,15 +162,22 @@ final class StagedEpochs {
   /** Returns the last epoch that fits one admission, or {@code Long.MAX_VALUE} if all do. */
   long findLimitEpoch() {
     Size share = budget.getWindowShare();
+    Interval interval = measureInterval();
+    double epochsPerInterval = Math.max(interval.epochCount(), previousInterval.epochCount());
+    long keepUpEpoch = admittedEpoch + (long) Math.ceil(KEEP_UP_RATIO * epochsPerInterval);
+    long spareDeltaCount =
+        budget.getSpareDeltaCount(Math.max(interval.nanos(), previousInterval.nanos()));
     exceedsOneAdmission = false;
     Size sum = Size.ZERO;
     int epochCount = 0;
     for (Map.Entry<Long, Size> staged : sizesByEpoch.entrySet()) {
       sum = sum.plus(staged.getValue());
+      spareDeltaCount -= staged.getKey() > keepUpEpoch ? staged.getValue().deltaCount() : 0;
       exceedsOneAdmission =
           ++epochCount == 1
               ? exceedsMemory(sum)
-              : epochCount > MAX_ADMISSION_EPOCH_COUNT
+              : spareDeltaCount < 0
+                  || epochCount > MAX_ADMISSION_EPOCH_COUNT
                   || sum.deltaCount() > share.deltaCount()
                   || sum.heapBytes() > share.heapBytes();
       if (exceedsOneAdmission) {
@@ -162,6 +189,14 @@ final class StagedEpochs {
 
   boolean exceedsOneAdmission() {
     return exceedsOneAdmission;
+  }
+
+  /** Returns the interval since the last admission. */
+  private Interval measureInterval() {
+    long elapsedNanos = Math.max(MIN_INTERVAL_NANOS, clock.getMonotonicNanos() - admissionNanos);
+    long nanos = Math.min(elapsedNanos, MAX_INTERVAL_GROWTH * previousInterval.nanos());
+    long epochCount = Math.max(0, newestEpoch - newestEpochAtAdmission);
+    return new Interval((double) epochCount * nanos / elapsedNanos, nanos);
   }
 
   /** A site receives one catch-up at a time, and one that brings other epochs can take minutes. */

@@ -58,15 +58,49 @@ final class AdmissionWindowTest implements Clock {
 
   @Test
   void lagShrinksByOneWindowPerAdmission() {
+    admitEmptyEpochsEachSecond();
+    nowNanos += Duration.ofSeconds(1).toNanos();
     stageEpochs(35, 500, 0);
     List<Long> lags = new ArrayList<>();
 
     for (int count = 0; count < 4; count++) {
       lags.add(sealedEpoch - admitEpochs());
+      nowNanos += Duration.ofSeconds(1).toNanos();
       stageEpochs(1, 500, 0);
     }
 
     assertThat(lags).containsExactly(25L, 16L, 7L, 0L);
+  }
+
+  @Test
+  void lagOfACutLeavesABusyShardToItsRequests() {
+    removeIdleTime();
+    nowNanos += Duration.ofSeconds(3).toNanos();
+    stageEpochs(30, 75, 0);
+    List<Long> lags = new ArrayList<>();
+
+    for (int count = 0; count < 5; count++) {
+      lags.add(sealedEpoch - admitEpochs());
+      nowNanos += Duration.ofMillis(100).toNanos();
+      stageEpochs(1, 75, 0);
+    }
+
+    // One epoch keeps up, the second is the rounded half, and the third fits the spare time. The
+    // first
+    // interval counts twice.
+    assertThat(lags).containsExactly(25L, 21L, 19L, 17L, 15L);
+  }
+
+  @Test
+  void rareAdmissionsKeepUpWithoutSpareTime() {
+    removeIdleTime();
+    for (int count = 0; count < 12; count++) {
+      nowNanos += Duration.ofSeconds(2).toNanos();
+      stageEpochs(20, 50, 0);
+      admitEpochs();
+    }
+
+    assertThat(admittedEpoch).isEqualTo(sealedEpoch);
   }
 
   @Test
@@ -97,11 +131,14 @@ final class AdmissionWindowTest implements Clock {
 
   @Test
   void longCutWithManyDeltasIsNoGap() {
+    admitEmptyEpochsEachSecond();
+    long firstEpoch = admittedEpoch;
     nowNanos += Duration.ofSeconds(20).toNanos();
     stageEpochs(100, 500, 0);
 
     for (int count = 1; count <= 10; count++) {
-      assertThat(admitEpochs()).isEqualTo(10 * count);
+      assertThat(admitEpochs()).isEqualTo(firstEpoch + 10 * count);
+      nowNanos += Duration.ofSeconds(1).toNanos();
     }
   }
 
@@ -209,6 +246,21 @@ final class AdmissionWindowTest implements Clock {
     long expectedEpoch = admittedEpoch;
     assertThat(admitEpochs()).isEqualTo(expectedEpoch);
     assertThat(leaders.getLast().window.isGap()).isTrue();
+  }
+
+  /** Lets the shard expect a second between two admissions, in which it can merge a window. */
+  private void admitEmptyEpochsEachSecond() {
+    for (int count = 0; count < 4; count++) {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      sealedEpoch++;
+      admitEpochs();
+    }
+  }
+
+  private void removeIdleTime() {
+    for (int count = 0; count < 10; count++) {
+      budget.recordIdleTime(0);
+    }
   }
 
   private void stageStalledEpoch() {
