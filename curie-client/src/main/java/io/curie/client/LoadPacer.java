@@ -51,6 +51,7 @@ public final class LoadPacer {
   }
 
   /** Returns whether the load should wait, and call this again soon. It does not block. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed poll counts as no lag.
   public boolean shouldPause() {
     if (tryStartPoll()) {
       statusSource.get().whenComplete((status, error) -> recordStatus(status));

@@ -1,7 +1,6 @@
 package io.curie.control.coordinator;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Iterables;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.LagStage;
@@ -205,7 +204,7 @@ final class LagTracker {
     if (samples == null || samples.size() < SAMPLE_COUNT) {
       return false;
     }
-    long millis = Iterables.getLast(samples);
+    long millis = List.copyOf(samples).getLast();
     return millis > MAX_NORMAL_LAG_MILLIS && millis > samples.element() - MIN_DECREASE_MILLIS;
   }
 
