@@ -54,13 +54,38 @@ final class MessageCountTest {
   @Test
   void messagesPerIdleNodeAndPerRequestDoNotGrowWithTheSite() {
     List<Map<String, Double>> results =
-        Arrays.stream(System.getProperty("nodeCounts", "3,12,24").split(","))
+        Arrays.stream(System.getProperty("nodeCounts", "12,24").split(","))
             .map(nodeCount -> measureSite(Integer.parseInt(nodeCount)))
             .toList();
-    // In the smallest site, a request often arrives at a replica, which saves its forwarding.
+    // A site of 3 is no reference: a request often arrives at a replica, which saves its
+    // forwarding.
     for (String name : List.of("idle", "get", "update", "lookup", "page")) {
-      assertThat(results.getLast().get(name)).as(name).isLessThan(1.2 * results.get(1).get(name));
+      assertThat(results.getLast().get(name))
+          .as(name)
+          .isLessThan(1.2 * results.get(results.size() - 2).get(name));
     }
+  }
+
+  /**
+   * The limits are about 15% above the counts. A change that lowers those should lower them too.
+   */
+  @Test
+  void registryMixWithRemoteWritesStaysWithinItsFramesAndMessagesAt40Nodes() {
+    int requestsPerSecond = 40 * 1000;
+    var window = Duration.ofMillis(300);
+    SimulatedCluster cluster = RegistryMixBenchmark.createCluster(40, PARTITIONS_PER_NODE);
+    var load = new RegistryLoad(cluster, /* caseCount= */ 4000);
+    load.setVariant(RegistryLoad.Variant.JAVA);
+    load.sendRequests(requestsPerSecond, Duration.ofMillis(1200));
+
+    var counts =
+        SiteMessageCounts.countDuring(cluster, () -> load.sendRequests(requestsPerSecond, window));
+
+    double requestCount = requestsPerSecond * window.toMillis() / 1e3;
+    String description = counts.describe(requestCount);
+    System.out.println("nodes=40 mix " + description);
+    assertThat(counts.getFrameCount() / requestCount).as(description).isLessThan(2.6);
+    assertThat(counts.getMessageCount() / requestCount).as(description).isLessThan(2.7);
   }
 
   private static Map<String, Double> measureSite(int nodeCount) {

@@ -5,20 +5,14 @@ import com.sun.management.ThreadMXBean;
 import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.QuerySchedule;
 import io.curie.protocol.Response;
-import io.curie.runtime.Address;
 import io.curie.runtime.Tuning;
 import io.curie.runtime.Worker;
-import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.RegistryLoad.Operation;
 import io.curie.simulator.RegistryLoad.Variant;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Prints the messages, CPU time and simulated latencies of a {@link RegistryLoad} in a large site.
@@ -49,21 +43,7 @@ final class RegistryMixBenchmark {
    */
   static void main(String[] arguments) {
     int nodeCount = Integer.parseInt(arguments[0]);
-    var settings =
-        new ClusterSettings(
-            2,
-            nodeCount,
-            PARTITIONS_PER_NODE * nodeCount,
-            1,
-            Tuning.DEFAULT,
-            700_000,
-            40_000_000,
-            1_500_000,
-            CostModel.of(2).withFrameNanos(FRAME_NANOS),
-            /* hasUncachedData= */ false,
-            Worker.LARGE_INPUT_BYTES);
-    var cluster = new SimulatedCluster(1, settings);
-    cluster.setRecordCacheBytes(32 << 20);
+    SimulatedCluster cluster = createCluster(nodeCount, PARTITIONS_PER_NODE);
     var load = new RegistryLoad(cluster, CASE_COUNT);
     load.setVariant(Variant.JAVA);
     load.sendRequests(nodeCount * WARMUP_REQUESTS_PER_SECOND, WARMUP);
@@ -81,53 +61,47 @@ final class RegistryMixBenchmark {
     }
   }
 
+  /** Returns two sites with the round trips and the costs of virtual machines. */
+  static SimulatedCluster createCluster(int nodeCount, int partitionsPerNode) {
+    var settings =
+        new ClusterSettings(
+            2,
+            nodeCount,
+            partitionsPerNode * nodeCount,
+            1,
+            Tuning.DEFAULT,
+            700_000,
+            40_000_000,
+            1_500_000,
+            CostModel.of(2).withFrameNanos(FRAME_NANOS),
+            /* hasUncachedData= */ false,
+            Worker.LARGE_INPUT_BYTES);
+    var cluster = new SimulatedCluster(1, settings);
+    cluster.setRecordCacheBytes(32 << 20);
+    return cluster;
+  }
+
   private static void measureWindow(
       SimulatedCluster cluster, RegistryLoad load, int requestsPerSecond) {
     load.sendRequests(requestsPerSecond, SETTLING_TIME);
 
-    Map<String, Integer> messageCounts = new TreeMap<>();
-    Map<Integer, Integer> receivedCounts = new TreeMap<>();
-    Map<List<Address>, Long> flushNanosByLink = new HashMap<>();
-    Runnable observerRemover =
-        cluster
-            .getNetwork()
-            .addObserver(
-                (source, destination, message) -> {
-                  if (destination.site() == 0) {
-                    receivedCounts.merge(destination.node(), 1, Integer::sum);
-                  }
-                  if (source.site() == 0) {
-                    Object content =
-                        message instanceof RequestMessage.Call call ? call.request() : message;
-                    messageCounts.merge(content.getClass().getSimpleName(), 1, Integer::sum);
-                    messageCounts.merge("total", 1, Integer::sum);
-                    long nowNanos = cluster.getEvents().getNowNanos();
-                    Long lastNanos = flushNanosByLink.put(List.of(source, destination), nowNanos);
-                    if (lastNanos == null || lastNanos != nowNanos) {
-                      messageCounts.merge("frames", 1, Integer::sum);
-                    }
-                  }
-                });
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     long startNanos = threads.getCurrentThreadCpuTime();
-    load.sendRequests(requestsPerSecond, WINDOW);
+    var counts =
+        SiteMessageCounts.countDuring(cluster, () -> load.sendRequests(requestsPerSecond, WINDOW));
 
-    observerRemover.run();
     var schedules = new ArrayList<Response>();
     cluster.submit(0, new GetQuerySchedule(), schedules::add);
     cluster.getEvents().runFor(Duration.ofMillis(100));
     int turnMicros = ((QuerySchedule) schedules.getFirst()).turnMicros();
     double requestCount = requestsPerSecond * WINDOW.toMillis() / 1e3;
     System.out.printf(
-        "turn_micros=%d cpu_micros=%.0f allocated_bytes=%.0f busiest_receiver_ratio=%.2f%n",
+        "turn_micros=%d cpu_micros=%.0f allocated_bytes=%.0f%n%s",
         turnMicros,
         (threads.getCurrentThreadCpuTime() - startNanos) / 1e3 / requestCount,
         (threads.getCurrentThreadAllocatedBytes() - startBytes) / requestCount,
-        Collections.max(receivedCounts.values())
-            / receivedCounts.values().stream().mapToInt(count -> count).average().orElseThrow());
-    messageCounts.forEach(
-        (type, count) -> System.out.printf("%s=%.2f ", type, count / requestCount));
+        counts.describe(requestCount));
     for (Operation operation : Operation.values()) {
       System.out.printf(
           "%n%s p50=%.1f p99=%.1f ms",
