@@ -228,7 +228,7 @@ final class RevertWorkload {
     Response.Failure failure = result.failure();
     return failure != null
         && failure.code() == ErrorCode.NOT_FOUND
-        && failure.message().endsWith("is lost, and may have had a later edit of it");
+        && failure.message().endsWith("and may have had a later edit of it");
   }
 
   /** Includes the increment of the creation. A wipe may lose the site's own increments. */
