@@ -42,6 +42,18 @@ A shard's delay now includes half of the round trip to its nearest peer, from th
 The first version took each peer's last two pings. Two peers that paused together then made the third node look slow, and it gave up the coordination. So the least round trip of 2.5 to 5 s counts,
 and one more peer is pinged in each tick while that exceeds 20 ms.
 
+## Two slow CPUs
+
+In the scenario *two*, the slow nodes never lost any weight, with delays of 40 to 140 ms against 2 ms elsewhere. They are half of each other's peers, and up to 20 ms of such a peer's delay counted as normal, so the limit was 60 ms.
+That allowance is now at most the site's median delay, which changes nothing in a site of three nodes. Over 100 s, the median visibility fell from 1.23 to 0.43 s, its p99 from 3.35 to 1.97 s, and the writes' p99 from 674 to 185 ms.
+
+## A hot partition
+
+On a site of 40 machines, the hottest partition's leadership moved 61 times in 20 minutes, because each new leader became the slow shard. Its replicas now remember for 5 minutes which of them has led it slowly, and do not move it there.
+So it tries each replica once, which finds a fast one if there is any. In `HotPartitionTest` the moves in 50 s fell from 9 to at most 2. Its last leader gives all other leaderships away, which makes room for it.
+
+A minimum tenure was rejected, because it would also keep the partition on a machine that is really slow.
+
 ## Evacuation
 
 Moving leaderships does not help a partition with two slow replicas. So a node whose shards have all been slow and without weight for 60 s is [drained for a while](../docs/membership.md#slow-nodes).

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,10 @@ final class WeightController {
 
   private static final long NORMAL_DELAY_FLOOR_MICROS = 5000;
 
-  /** A higher delay makes another shard's normal only if more than half of the peers have it. */
+  /**
+   * A delay above this, or above the site's median, makes another shard's normal only if more than
+   * half of the peers have it.
+   */
   private static final long MAX_EXCUSING_MICROS = 20_000;
 
   /** A delay is slow beyond this multiple of the normal limit. In between, the weight stays. */
@@ -107,7 +111,7 @@ final class WeightController {
     }
 
     /** The limit is relative, so an overload of all shards is normal. */
-    double computeNormalLimitMicros() {
+    double computeNormalLimitMicros(long siteMedianMicros) {
       long[] delays =
           peers.stream()
               .filter(Shard::isResponsive)
@@ -118,17 +122,17 @@ final class WeightController {
       if (delays.length > 0) {
         // Two slow shards that share their partitions are half of each other's peers.
         long lowerMedianMicros = delays[(delays.length - 1) / 2];
-        medianMicros =
-            Math.min(medianMicros, (double) Math.max(lowerMedianMicros, MAX_EXCUSING_MICROS));
+        long excusingMicros = Math.min(siteMedianMicros, MAX_EXCUSING_MICROS);
+        medianMicros = Math.min(medianMicros, (double) Math.max(lowerMedianMicros, excusingMicros));
       }
       return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
     }
 
-    boolean hasStayedSlow(boolean isCatchingUp) {
+    boolean hasStayedSlow(double normalLimitMicros, boolean isCatchingUp) {
       int burstRoundCount =
           Math.max(
               replicaCount / REPLICAS_PER_SLOW_ROUND, isCatchingUp ? CATCH_UP_SLOW_ROUND_COUNT : 0);
-      if (computeNormalLimitMicros() > MAX_NORMAL_RATIO * NORMAL_DELAY_FLOOR_MICROS) {
+      if (normalLimitMicros > MAX_NORMAL_RATIO * NORMAL_DELAY_FLOOR_MICROS) {
         burstRoundCount = Math.max(burstRoundCount, BUSY_SLOW_ROUND_COUNT);
       }
       return consecutiveSlowRoundCount >= Math.max(SLOW_ROUND_COUNT, isSlow ? 0 : burstRoundCount);
@@ -240,7 +244,8 @@ final class WeightController {
     if (layout.version() != layoutVersion) {
       indexLayout(layout);
     }
-    shards.values().forEach(this::updateWeight);
+    long siteMedianMicros = TimeUnit.MICROSECONDS.convert(getMedianDelay());
+    shards.values().forEach(shard -> updateWeight(shard, siteMedianMicros));
     catchUpRoundCount = Math.max(0, catchUpRoundCount - 1);
     restoreFullMajority();
     List<ShardWeight> previous = reducedWeights;
@@ -255,9 +260,10 @@ final class WeightController {
     return !reducedWeights.equals(previous);
   }
 
-  private void updateWeight(Shard shard) {
+  private void updateWeight(Shard shard, long siteMedianMicros) {
     shard.silentRoundCount++;
-    double excess = shard.delayMicros / shard.computeNormalLimitMicros();
+    double limitMicros = shard.computeNormalLimitMicros(siteMedianMicros);
+    double excess = shard.delayMicros / limitMicros;
     shard.consecutiveSlowRoundCount =
         excess > SLOW_FACTOR ? shard.consecutiveSlowRoundCount + 1 : 0;
     if (!shard.isResponsive()) {
@@ -265,7 +271,7 @@ final class WeightController {
       shard.holdRoundCount = 0; // A restart may have removed the cause.
     } else if (excess <= 1) {
       shard.recordNormalRound();
-    } else if (shard.hasStayedSlow(catchUpRoundCount > 0) && mayLowerWeight(shard)) {
+    } else if (shard.hasStayedSlow(limitMicros, catchUpRoundCount > 0) && mayLowerWeight(shard)) {
       shard.lowerWeight(1 / excess);
     }
     boolean isUnloaded = shard.isSlow && shard.percent == 0 && shard.isResponsive();

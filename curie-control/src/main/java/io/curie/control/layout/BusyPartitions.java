@@ -26,7 +26,7 @@ final class BusyPartitions {
   /** The first is at least half as busy as each of the others. */
   private final SequencedSet<Integer> busyIds = new LinkedHashSet<>();
 
-  /** Must be called at a fixed period, with all partitions that prefer this shard. */
+  /** Must be called at a fixed period, with all partitions that it compares. */
   void recordCommitIndexes(Map<Integer, Long> indexesByPartition) {
     Map<Integer, Sample> previous = samples;
     samples = new TreeMap<>();
@@ -60,6 +60,10 @@ final class BusyPartitions {
       return 0;
     }
     return busyIds.getFirst() == partition ? -1 : 1;
+  }
+
+  boolean isBusy(int partition) {
+    return busyIds.contains(partition);
   }
 
   private double getRate(int partition) {

@@ -10,6 +10,7 @@ import io.curie.multiraft.GroupHost;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -36,11 +37,23 @@ public final class LeaderBalancer {
   private static final Duration HANDOFF_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_HANDOFF_ATTEMPTS = 100;
 
+  /** How long a busy partition avoids a replica that was slow as its leader. */
+  private static final long SLOW_LEADER_NANOS = Duration.ofMinutes(5).toNanos();
+
   private final Environment environment;
   private final GroupHost host;
   private final SiteDirectory directory;
   private final int localNode;
   private final BusyPartitions busyPartitions = new BusyPartitions();
+
+  /** Like {@link #busyPartitions}, among all replicas of this shard. */
+  private final BusyPartitions busyReplicas = new BusyPartitions();
+
+  /**
+   * By busy partition and node, when that node was last seen to lead it slowly. Such a partition
+   * may slow each leader in turn, and every move pauses its writes.
+   */
+  private final Table<Integer, Integer, Long> slowLeaderNanos = HashBasedTable.create();
 
   /** By group and target node, the term in which this shard started a handoff. */
   private final Table<Integer, Integer, Long> handoffTerms = HashBasedTable.create();
@@ -56,9 +69,34 @@ public final class LeaderBalancer {
 
   /** Samples the growth of the logs. It must be called at a fixed period. */
   public void measureLoad() {
-    busyPartitions.recordCommitIndexes(
-        listPreferredGroups().stream()
-            .collect(Collectors.toMap(Group::getId, Group::getCommitIndex)));
+    busyPartitions.recordCommitIndexes(getCommitIndexes(listPreferredGroups()));
+    busyReplicas.recordCommitIndexes(getCommitIndexes(host.getGroups()));
+    long nowNanos = environment.clock().getMonotonicNanos();
+    slowLeaderNanos.values().removeIf(nanos -> nowNanos - nanos > SLOW_LEADER_NANOS);
+    recordSlowLeaders();
+  }
+
+  private static Map<Integer, Long> getCommitIndexes(Collection<? extends Group<?>> groups) {
+    return groups.stream()
+        .filter(group -> group.getId() != GroupHost.CONTROL_GROUP)
+        .collect(Collectors.toMap(Group::getId, Group::getCommitIndex));
+  }
+
+  private void recordSlowLeaders() {
+    for (ShardWeight weight : directory.listReducedWeights()) {
+      if (weight.isSlow() && weight.shard() == environment.address().shard()) {
+        for (Group<?> group : host.getGroups()) {
+          if (group.getLeaderNode() == weight.node() && busyReplicas.isBusy(group.getId())) {
+            slowLeaderNanos.put(
+                group.getId(), weight.node(), environment.clock().getMonotonicNanos());
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasLedSlowly(Group<?> group, int nodeId) {
+    return busyReplicas.isBusy(group.getId()) && slowLeaderNanos.contains(group.getId(), nodeId);
   }
 
   /** Asks for the leadership of some partitions that this shard should lead. */
@@ -73,6 +111,7 @@ public final class LeaderBalancer {
       if (leaderNode >= 0
           && leaderNode != localNode
           && !group.isRecovering()
+          && !hasLedSlowly(group, localNode)
           && group.getMembership().isVoter(localNode)
           && requestCount++ < MAX_REQUESTS_PER_ROUND) {
         environment
@@ -96,6 +135,7 @@ public final class LeaderBalancer {
 
   /** Gives some leaderships beyond a reduced weight, the control group's too, to fitter voters. */
   public void shedLeaderships() {
+    recordSlowLeaders();
     int weightPercent = getWeightPercent(localNode);
     if (weightPercent < ShardWeight.FULL) {
       Set<Group<?>> assignedGroups = new HashSet<>(listAssignedGroups());
@@ -111,7 +151,7 @@ public final class LeaderBalancer {
           transferToAny(
               group,
               listOtherVoters(group, weightPercent + 1).stream()
-                  .filter(targets::contains)
+                  .filter(nodeId -> targets.contains(nodeId) && !hasLedSlowly(group, nodeId))
                   .toList());
           shedCount += group.isLeader() ? 0 : 1;
         }

@@ -99,6 +99,22 @@ final class WeightControllerTest {
   }
 
   @Test
+  void twoSlowShardsOfTheSamePartitionsDoNotExcuseEachOther() {
+    List<ClusterConfig.Node> nodes =
+        IntStream.range(0, 6)
+            .mapToObj(id -> new ClusterConfig.Node(id, "zone" + id % 3, id + ":1", id + ":2"))
+            .toList();
+    var cluster =
+        new ClusterConfig(List.of(new ClusterConfig.Site("east", nodes)), 12, 1, new byte[32]);
+    layout = Placement.createLayout(cluster, 0);
+    controller = new WeightController(cluster, 0, List.of());
+
+    runRounds(8, 60, 60, 2, 2, 2, 2);
+
+    assertThat(controller.listReducedWeights()).map(ShardWeight::node).containsExactly(0, 1);
+  }
+
+  @Test
   void keepsAMajorityAtFullWeight() {
     runRounds(8, 500, 1, 1, 1, 1);
     runRounds(8, 500, 1, 1, 1, 500);
