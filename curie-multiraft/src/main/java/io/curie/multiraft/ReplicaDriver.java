@@ -68,6 +68,7 @@ final class ReplicaDriver {
     this.afterFlush = afterFlush;
     progressTrigger = scheduler.createTrigger(this::runProgressStage);
     flushTrigger = scheduler.createTrigger(this::runFlushStage);
+    log.commitPacer.setFlushRequester(progressTrigger);
   }
 
   /** Makes both stages run in this iteration. */

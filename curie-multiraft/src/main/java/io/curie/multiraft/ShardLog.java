@@ -43,6 +43,7 @@ final class ShardLog {
   private static final byte[] UNCERTAIN_TAIL_KEY = {'g', 't'};
 
   final ShardState state;
+  final CommitPacer commitPacer;
 
   private final Environment environment;
   private final WriteAheadLog log;
@@ -62,6 +63,7 @@ final class ShardLog {
   private boolean hadSpace = true;
 
   ShardLog(Environment environment, WriteAheadLog log, Store store) {
+    commitPacer = new CommitPacer(log, environment.clock(), environment.scheduler());
     this.environment = environment;
     this.log = log;
     this.store = store;
@@ -333,7 +335,7 @@ final class ShardLog {
   }
 
   void flush() {
-    log.flush();
+    commitPacer.flush();
     if (isCheckpointRunning && isCheckpointOverdue()) {
       store.expediteCheckpoint();
     }

@@ -33,6 +33,7 @@ public final class Scheduler {
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Queue<Timer> afterOutputTimers = new PriorityQueue<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final ShardPacing pacing = new ShardPacing();
   private long timerCount;
   private long idleNanos;
 
@@ -50,11 +51,13 @@ public final class Scheduler {
   public void recordIdleTime(long durationNanos) {
     idleNanos += durationNanos;
     busyStartNanos += durationNanos;
+    pacing.recordTime(durationNanos, /* isBusy= */ false);
     addLongBatchExcess(-durationNanos);
   }
 
   /** Records that a batch of events and its tasks have taken {@code durationNanos}. */
   public void recordBatch(long durationNanos) {
+    pacing.recordTime(durationNanos, /* isBusy= */ true);
     addLongBatchExcess(
         durationNanos > LONG_BATCH_NANOS
             ? Math.min(durationNanos, MAX_COUNTED_BATCH_NANOS)
@@ -76,6 +79,10 @@ public final class Scheduler {
    */
   public long estimateExchangeDelayNanos() {
     return 2 * Math.max(0, clock.getMonotonicNanos() - busyStartNanos);
+  }
+
+  public ShardPacing getPacing() {
+    return pacing;
   }
 
   /** Returns the sum of all {@link #recordIdleTime} calls. */

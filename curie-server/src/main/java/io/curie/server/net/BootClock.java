@@ -1,8 +1,9 @@
 package io.curie.server.net;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -21,23 +22,28 @@ final class BootClock {
       Linker.nativeLinker()
           .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
-              Linker.Option.critical(/* allowHeapAccess= */ true));
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG),
+              Linker.Option.critical(/* allowHeapAccess= */ false));
+
+  /** A reading then allocates nothing. A request takes about a dozen. */
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 
   private BootClock() {}
 
   /** Returns the nanoseconds since the machine started. Thread-safe. */
   static long readNanos() {
-    long[] timespec = new long[2];
+    MemorySegment timespec = TIMESPEC.get();
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, timespec.address());
     } catch (Throwable e) {
       throw new IllegalStateException("clock_gettime could not be called", e);
     }
     if (result != 0) {
       throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + result);
     }
-    return TimeUnit.SECONDS.toNanos(timespec[0]) + timespec[1];
+    return TimeUnit.SECONDS.toNanos(timespec.getAtIndex(JAVA_LONG, 0))
+        + timespec.getAtIndex(JAVA_LONG, 1);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -22,11 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of one shard. Each iteration reads all ready sockets, runs the scheduler's tasks, and
- * then flushes every socket that has output, so batches grow with the load. Methods are confined to
- * this thread unless they state otherwise.
+ * then flushes every socket that has output, so batches grow with the load. A busy shard reads no
+ * more often than its {@link io.curie.runtime.ShardPacing} allows. Methods are confined to this
+ * thread unless they state otherwise.
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private static final long START_NANOS = BootClock.readNanos();
+
+  /** A shorter sleep would cost more than it saves. */
+  private static final long MIN_SLEEP_NANOS = 100_000;
+
   private static final Executor WORKER_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("curie-worker").daemon().factory());
 
@@ -37,6 +43,12 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private final Worker worker;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
+  private long timerDeadlineNanos;
+  private long nextPollNanos;
+
+  /** Whether this iteration began with a poll. */
+  private boolean hasPolled;
+
   private boolean isTaskCountDue;
   private long remainingTaskCount = Long.MAX_VALUE;
   private LongConsumer iterationObserver = _ -> {};
@@ -157,8 +169,21 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     iterationEndNanos = getMonotonicNanos();
     scheduler.recordBatch(iterationEndNanos - iterationStartNanos);
     iterationObserver.accept(iterationEndNanos - iterationStartNanos);
+    if (hasPolled) {
+      nextPollNanos = iterationStartNanos + scheduler.getPacing().getPollIntervalNanos();
+    }
     iterationStartNanos = -1;
-    return super.runIo();
+    hasPolled = awaitNextPoll();
+    return hasPolled ? super.runIo() : 0;
+  }
+
+  /** Sleeps until the next poll, and returns true, unless a timer is due before it. */
+  private boolean awaitNextPoll() {
+    long endNanos = Math.min(nextPollNanos, timerDeadlineNanos);
+    if (endNanos - iterationEndNanos >= MIN_SLEEP_NANOS) {
+      LockSupport.parkNanos(endNanos - iterationEndNanos);
+    }
+    return nextPollNanos - Math.max(timerDeadlineNanos, iterationEndNanos) < MIN_SLEEP_NANOS;
   }
 
   /**
@@ -187,7 +212,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
   private void finishIteration() {
     long deadlineNanos = scheduler.runTasks(this::runFlushes);
-
+    timerDeadlineNanos = deadlineNanos;
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
         wakeUp.cancel(false);

@@ -211,6 +211,10 @@ public final class WriteAheadLog {
     openFrame.writeRaw(lastSummary);
   }
 
+  public boolean isWriting() {
+    return isWriting;
+  }
+
   /** Returns whether the next record will be the first of its frame. */
   public boolean isFrameEmpty() {
     return getEndPosition() == submittedPosition;
