@@ -71,6 +71,7 @@ final class ChangePlanner {
     }
   }
 
+  final DecodedCommands decodedCommands = new DecodedCommands();
   private final RecordStore records;
   private final int partition;
   private final Predicate<WriteId> hasOutcome;
@@ -106,7 +107,7 @@ final class ChangePlanner {
       }
     }
     if (!pool.isLarge(entry.length)) {
-      var command = (Command.Write) Command.fromBytes(entry);
+      var command = (Command.Write) decodedCommands.takeCommand(entry);
       Mutation mutation = command.write().mutation();
       long cachedBytes = records.getCachedBytes(partition, command.write().key());
       long deltaCount = Math.max(1, ChangeCost.estimateDeltaCount(mutation));

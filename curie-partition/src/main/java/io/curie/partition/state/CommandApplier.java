@@ -66,7 +66,7 @@ public final class CommandApplier {
     merger = state.getMerger();
     admittedDeltas = merger.getAdmittedDeltas();
     batches = state.getBatches();
-    loader = new CommandLoader(records, partition, deltas, idempotency);
+    loader = new CommandLoader(records, partition, deltas, idempotency, planner.decodedCommands);
   }
 
   /** Returns whether {@link #continueCommand} has work, including work that no read can see. */
@@ -149,7 +149,7 @@ public final class CommandApplier {
   public Command decodeCommand(byte[] command) {
     WritePlan writePlan = planner.takeWritePlan(command);
     writes.setPlan(writePlan);
-    return writePlan == null ? Command.fromBytes(command) : writePlan.command();
+    return writePlan == null ? planner.decodedCommands.takeCommand(command) : writePlan.command();
   }
 
   /** Must precede any change of the partition's records that no command makes. */

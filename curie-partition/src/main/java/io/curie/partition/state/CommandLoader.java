@@ -19,18 +19,22 @@ final class CommandLoader {
   /** Bounds the step that loads an admission, for each actor. */
   private static final int MAX_ADMITTED_KEY_COUNT = 8192;
 
-  /** Decoding a larger write for its id takes longer than reading its outcome on average. */
-  private static final int MAX_DECODED_WRITE_BYTES = 1 << 10;
-
   private final RecordStore records;
   private final int partition;
   private final DeltaLog deltas;
   private final IdempotencyTable idempotency;
+  private final DecodedCommands decodedCommands;
 
   /** The deltas whose records were loaded for an admission. */
   private VersionVector loadedSequences = VersionVector.EMPTY;
 
-  CommandLoader(RecordStore records, int partition, DeltaLog deltas, IdempotencyTable idempotency) {
+  CommandLoader(
+      RecordStore records,
+      int partition,
+      DeltaLog deltas,
+      IdempotencyTable idempotency,
+      DecodedCommands decodedCommands) {
+    this.decodedCommands = decodedCommands;
     this.records = records;
     this.partition = partition;
     this.deltas = deltas;
@@ -48,7 +52,7 @@ final class CommandLoader {
       onLoaded.run();
       return;
     }
-    switch (Command.fromBytes(command)) {
+    switch (decodedCommands.decodeAhead(command)) {
       case Command.Advance advance ->
           records.loadForUpdate(partition, pollAdmittedKeys(advance.epoch().vector()), onLoaded);
       case Command.Batch(BatchCommand.Prepare(BatchIntent intent)) ->
@@ -68,8 +72,9 @@ final class CommandLoader {
       onLoaded.run();
       return;
     }
-    if (command.length <= MAX_DECODED_WRITE_BYTES) {
-      idempotency.loadOutcome(((Command.Write) Command.fromBytes(command)).write().id());
+    // Decoding a larger write twice takes longer than reading its outcome on average.
+    if (command.length <= DecodedCommands.MAX_COMMAND_BYTES) {
+      idempotency.loadOutcome(((Command.Write) decodedCommands.decodeAhead(command)).write().id());
     }
     records.loadForUpdate(partition, List.of(key), onLoaded);
   }
