@@ -52,6 +52,9 @@ public final class RecordExecutor {
 
   private static final byte[] NO_VERSION = {};
 
+  /** Rendering a smaller record costs at most a few times as much as receiving its request. */
+  private static final int MIN_BUDGETED_GET_BYTES = 16 << 10;
+
   private final Clock clock;
   private final Worker worker;
   private final Partitions partitions;
@@ -222,8 +225,12 @@ public final class RecordExecutor {
 
   private boolean isLargeRead(CrdtRecord record, ReplicaRequest.GetRecord request) {
 
-    return worker.isLarge(record.getSizeBytes())
-        && worker.isLarge(ChangeCost.estimateReadBytes(record, request.fields()));
+    return isLargeSize(record.getSizeBytes())
+        && isLargeSize(ChangeCost.estimateReadBytes(record, request.fields()));
+  }
+
+  private boolean isLargeSize(long sizeBytes) {
+    return sizeBytes >= MIN_BUDGETED_GET_BYTES || worker.isLarge(sizeBytes);
   }
 
   /** Replies once the older batches, and those that had locked the keys, have ended. */
