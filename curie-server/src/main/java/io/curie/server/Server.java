@@ -10,6 +10,7 @@ import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
 import io.curie.server.audit.AuditLog;
 import io.curie.server.http.PublicPages;
+import io.curie.server.monitoring.LogQueue;
 import io.curie.server.monitoring.MetricsScraper;
 import io.curie.server.monitoring.ShardMetrics;
 import io.curie.server.net.Endpoint;
@@ -104,7 +105,15 @@ public final class Server implements AutoCloseable {
   public static void run(NodeConfig config, List<String> salvageNames)
       throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    Server server = start(config, salvageNames);
+    MemoryCheck.findWarning(config.cacheMebibytes()).ifPresent(LOG::warn);
+    LogQueue.installQueues();
+    Server server;
+    try {
+      server = start(config, salvageNames);
+    } catch (IOException | RuntimeException e) {
+      LogQueue.stopQueues();
+      throw e;
+    }
     BackgroundThreads.startScanning(server.shardMetrics::getCatchUpNanos);
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
     var stopped = new CountDownLatch(1);
@@ -112,6 +121,7 @@ public final class Server implements AutoCloseable {
         () -> {
           server.close();
           LOG.info("stopped");
+          LogQueue.stopQueues();
           stopped.countDown();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
@@ -363,6 +373,7 @@ public final class Server implements AutoCloseable {
   static void halt(Throwable error) {
     try {
       LOG.error("halting after a fatal error", error);
+      LogQueue.stopQueues();
     } finally {
       Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
     }
