@@ -17,6 +17,7 @@ import io.curie.shard.gateway.LocalCaller;
 import io.curie.shard.rpc.ReplicaReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -123,6 +124,29 @@ final class HotKeyTest {
   private int[] fetchReadNodes() {
     var request = new Request.GetTopology(/* includesReadNodes= */ true);
     return ((Topology) site.execute(leader, request)).readNodeIds()[partition];
+  }
+
+  @Test
+  void getsOfManyMidsizeRecordsAreSpreadOverIterations() {
+    List<String> keys =
+        IntStream.range(0, 5000)
+            .mapToObj(index -> "key-" + index)
+            .filter(key -> site.getPartition(key) == partition)
+            .limit(100)
+            .toList();
+    keys.forEach(key -> site.update(key, Update.builder().set("notes", "n".repeat(100_000))));
+    List<List<Response>> responses =
+        keys.stream().map(key -> submit(new Request.Get(TABLE, key, null))).toList();
+
+    Set<Long> answeredCounts = new HashSet<>();
+    site.runUntil(
+        () -> {
+          answeredCounts.add(responses.stream().filter(each -> !each.isEmpty()).count());
+          return answeredCounts.contains(100L);
+        });
+
+    assertThat(answeredCounts).hasSizeGreaterThan(10);
+    assertThat(responses).allMatch(each -> each.getFirst() instanceof Response.Found);
   }
 
   private List<Integer> listOtherNodes() {
