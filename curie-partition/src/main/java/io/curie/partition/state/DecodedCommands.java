@@ -28,17 +28,22 @@ final class DecodedCommands {
 
   /** Returns the command of {@code bytes}, and drops the earlier ones, which were truncated. */
   Command takeCommand(byte[] bytes) {
-    int position = 0;
+    if (!hasCommand(bytes)) {
+      return Command.fromBytes(bytes);
+    }
+    while (!isSameArray(commands.element().bytes(), bytes)) {
+      commands.remove();
+    }
+    return commands.remove().command();
+  }
+
+  private boolean hasCommand(byte[] bytes) {
     for (Decoded decoded : commands) {
-      position++;
       if (isSameArray(decoded.bytes(), bytes)) {
-        for (; position > 0; position--) {
-          commands.remove();
-        }
-        return decoded.command();
+        return true;
       }
     }
-    return Command.fromBytes(bytes);
+    return false;
   }
 
   @SuppressWarnings("ReferenceEquality") // A log entry keeps its array.

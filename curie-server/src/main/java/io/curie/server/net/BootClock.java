@@ -3,6 +3,7 @@ package io.curie.server.net;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -26,8 +27,13 @@ final class BootClock {
               Linker.Option.critical(/* allowHeapAccess= */ false));
 
   /** A reading then allocates nothing. A request takes about a dozen. */
-  private static final ThreadLocal<MemorySegment> TIMESPEC =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
+  private static final FastThreadLocal<MemorySegment> TIMESPEC =
+      new FastThreadLocal<>() {
+        @Override
+        protected MemorySegment initialValue() {
+          return Arena.ofAuto().allocate(JAVA_LONG, 2);
+        }
+      };
 
   private BootClock() {}
 
