@@ -40,6 +40,13 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <errorprone.moduleFlags/>
+    <!-- bin/test runs four groups of modules side by side; a module's skipTests names its group. -->
+    <tests.skipUnit>false</tests.skipUnit>
+    <tests.skipSimulator>false</tests.skipSimulator>
+    <tests.skipServer>false</tests.skipServer>
+    <tests.skipCommand>false</tests.skipCommand>
+    <skipTests>${tests.skipUnit}</skipTests>
+    <tests.portPrefix>1</tests.portPrefix>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
 
@@ -171,6 +178,9 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <configuration>
+            <skipIfEmpty>true</skipIfEmpty>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
@@ -303,7 +313,7 @@
             <configuration>
               <forkCount>4</forkCount>
               <environmentVariables>
-                <CURIE_PORT_RANGE>1${surefire.forkNumber}000-1${surefire.forkNumber}999</CURIE_PORT_RANGE>
+                <CURIE_PORT_RANGE>${tests.portPrefix}${surefire.forkNumber}000-${tests.portPrefix}${surefire.forkNumber}999</CURIE_PORT_RANGE>
               </environmentVariables>
             </configuration>
           </plugin>

@@ -9,6 +9,11 @@
   <artifactId>curie-bench</artifactId>
   <description>Workloads, trace replay, history checker and peer drivers</description>
 
+  <properties>
+    <skipTests>${tests.skipServer}</skipTests>
+    <tests.portPrefix>2</tests.portPrefix>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>

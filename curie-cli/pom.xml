@@ -9,6 +9,10 @@
   <artifactId>curie-cli</artifactId>
   <description>The curie command</description>
 
+  <properties>
+    <skipTests>${tests.skipCommand}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>

@@ -12,6 +12,8 @@
   <properties>
     <!-- Netty reports a failed write or close through the pipeline, so its futures can be ignored. -->
     <errorprone.moduleFlags>-Xep:FutureReturnValueIgnored:OFF</errorprone.moduleFlags>
+    <skipTests>${tests.skipServer}</skipTests>
+    <tests.portPrefix>2</tests.portPrefix>
   </properties>
 
   <dependencies>

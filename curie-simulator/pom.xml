@@ -9,6 +9,10 @@
   <artifactId>curie-simulator</artifactId>
   <description>Seeded network, disk and clock for the production protocol code</description>
 
+  <properties>
+    <skipTests>${tests.skipSimulator}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>

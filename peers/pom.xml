@@ -9,6 +9,11 @@
   <artifactId>curie-peers</artifactId>
   <description>The comparison with Apache Cassandra and PostgreSQL, and YCSB bindings</description>
 
+  <properties>
+    <skipTests>${tests.skipServer}</skipTests>
+    <tests.portPrefix>2</tests.portPrefix>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>
