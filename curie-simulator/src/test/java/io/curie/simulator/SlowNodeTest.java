@@ -23,7 +23,7 @@ final class SlowNodeTest {
   private static final int REQUESTS_PER_SECOND = 2500;
 
   /** Messages are cheap, because the model lacks a slow receiver's gain from larger batches. */
-  private static final CostModel COSTS = new CostModel(15_000, 5000, 600_000, 0);
+  private static final CostModel COSTS = new CostModel(15_000, 5000, 700_000, 0);
 
   private final ScriptedCluster sites =
       new ScriptedCluster(1, ClusterSettings.of(1, 6, 24, 1, Tuning.DEFAULT).withCosts(COSTS));
