@@ -87,6 +87,9 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [delta-chains](delta-chains.md) | Deltas behind the record, against blind appends, separate large values and RocksDB's settings |
 | | [write-tail](write-tail.md) | What the slowest writes wait for; fewer probes and syncs; thread priorities |
 | | [paced-writes](paced-writes.md) | Flushes and compactions at the rate that just keeps up |
+| | [aot-cache](aot-cache.md) | Starting nodes and commands from a training run |
+| | [pacing](pacing.md) | Spacing a busy shard's polls and log commits |
+| | [regression-of-0.3.1](regression-of-0.3.1.md) | What made 0.3.1 slower, and the audit journal on the shard |
 | | [heap-and-collector](heap-and-collector.md) | Slabs, the collector, huge pages and inlining |
 | | [reads-from-disk](reads-from-disk.md) | Loading rows on other threads when the data exceeds the memory |
 | | [apply-cost](apply-cost.md) | Where the time of an applied write and a rendered read goes, and what did not reduce it |

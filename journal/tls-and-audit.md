@@ -35,4 +35,4 @@ takes full load at once. Platforms without the native library use the JDK's prov
 It adds 2.1 to 4.5 µs per operation, of which the log's thread used 2.2, and writes 20 bytes per request. A page's event refers to the
 response's key list, so the shard copies nothing.
 
-That design lost events in a crash, while the log could not be written, and to the requests of other tokens. Since 0.3.1 [a response waits for its event](bugs/audit-log-loses-events.md), which costs more than these figures.
+That design lost events in a crash, while the log could not be written, and to the requests of other tokens. Since 0.3.1 [a response waits for its event](bugs/audit-log-loses-events.md), and since 0.4.0 [the shard writes that event itself](regression-of-0.3.1.md#the-audit-journal).
