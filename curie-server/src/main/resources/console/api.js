@@ -7,7 +7,8 @@ import { parseExactJson } from "./exact-json.js";
  *   disk_full: boolean, recovering: boolean, diverged: boolean, control_member: boolean,
  *   relayed_links: {site: string, node: number}[] | null, rebuild_in_s: number | null,
  *   release: string | null, replica_count: number, leader_count: number | null}} NodeStatus
- * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null}} CatchUp
+ * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null,
+ *   slowest_node?: number | null}} CatchUp
  * @typedef {{site: string, link: string, lag_ms: number | null, sending_catch_up: boolean,
  *   catch_up: CatchUp | null, down_nodes: number[] | null,
  *   silent_sites: string[] | null, availability: string | null, outage: Outage | null,

@@ -136,10 +136,13 @@ function describeCatchUp({ site, catch_up: catchUp, sending_catch_up: isSending 
   if (catchUp === null) {
     return isSending ? "sending" : UNKNOWN;
   }
-  const { state, percent = 0, bytes = 0, remaining_s: seconds } = catchUp;
+  const { state, percent = 0, bytes = 0, remaining_s: seconds, slowest_node: nodeId } = catchUp;
   const parts = [`${state} ${percent}%`, formatBytes(bytes)];
   if (seconds) {
     parts.push(`${formatDuration(1000 * seconds)} left`);
+  }
+  if (typeof nodeId === "number") {
+    parts.push(`waits for node ${nodeId}`);
   }
   const attributes = { max: 100, value: percent, "aria-label": `Catch-up from ${site}` };
   return createElement("div", {}, parts.join(", "), createElement("progress", attributes));

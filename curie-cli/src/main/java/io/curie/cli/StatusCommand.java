@@ -236,6 +236,9 @@ final class StatusCommand extends SiteCommand {
     if (catchUp.hasNonNull("remaining_s")) {
       parts.add(getText(catchUp, "remaining_s") + " s left");
     }
+    if (catchUp.hasNonNull("slowest_node")) {
+      parts.add("waits for node " + getText(catchUp, "slowest_node"));
+    }
     if (peer.path("sending_catch_up").asBoolean()) {
       parts.add("sending");
     }

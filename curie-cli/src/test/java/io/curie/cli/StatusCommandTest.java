@@ -35,7 +35,8 @@ final class StatusCommandTest {
          "nodes": [{"id": 0, "state": "up", "endpoint": "e1:7100", "zone": "a", "replica_count": 13,
                     "leader_count": null, "release": "0.3.0"}],
          "peers": [{"site": "west", "link": "up", "lag_ms": 61500, "backlog_epochs": 40, "catch_up":
-                    {"state": "transferring", "percent": 25, "bytes": 3145728, "remaining_s": 9}},
+                    {"state": "transferring", "percent": 25, "bytes": 3145728, "remaining_s": 9,
+                     "slowest_node": 2}},
                    {"site": "north", "link": "down", "lag_ms": null, "catch_up": null}]}
         """;
     assertThat(StatusCommand.formatStatus(Json.parse(status)))
@@ -48,7 +49,7 @@ final class StatusCommandTest {
             0     up     e1:7100   a     13        -        0.3.0    coordinator
 
             PEER   LINK  LAG     BACKLOG (EPOCHS)  CATCH-UP
-            west   up    61.5 s  40                transferring, 25%, 3.0 MiB, 9 s left
+            west   up    61.5 s  40                transferring, 25%, 3.0 MiB, 9 s left, waits for node 2
             north  down  -       -\
             """);
   }

@@ -22,14 +22,9 @@ final class CatchUpLogger {
     stepStartNanos = clock.getMonotonicNanos();
   }
 
-  /** Returns how long this coordinator has seen the current round or write-back. */
-  long getStepNanos() {
-    return clock.getMonotonicNanos() - stepStartNanos;
-  }
-
   /** Records the catch-ups that two consecutive epochs list. */
   void recordStep(@Nullable CatchUp before, @Nullable CatchUp after) {
-    long stepMillis = Duration.ofNanos(getStepNanos()).toMillis();
+    long stepMillis = Duration.ofNanos(clock.getMonotonicNanos() - stepStartNanos).toMillis();
     if (before == null && after != null) {
       LOG.info("Catch-up {} from site {} started", after.id(), after.sourceSite());
     } else if (before != null && after == null) {

@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
@@ -85,6 +86,7 @@ public final class Coordinator {
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
+  private @Nullable CatchUpForecast forecast;
   private long weightRound;
   private long tickCount;
 
@@ -285,8 +287,21 @@ public final class Coordinator {
       if (state.getEpoch().catchUp() != null) {
         weights.recordCatchUp();
       }
+      updateForecast(state.getEpoch().catchUp());
       isAnnouncementDue |= weights.updateWeights(state.getLayout());
     }
+  }
+
+  private void updateForecast(@Nullable CatchUp catchUp) {
+    if (catchUp == null) {
+      forecast = null;
+      return;
+    }
+    if (forecast == null || forecast.getCatchUpId() != catchUp.id()) {
+      int partitionCount = environment.cluster().partitionCount();
+      forecast = new CatchUpForecast(catchUp.id(), partitionCount, getNowNanos());
+    }
+    forecast.recordProgress(catchUp, progress.listCurrent(), nodes::getLeaderNode, getNowNanos());
   }
 
   /** No timeout may replace a release: a leader that is not heard may still use its grant. */
@@ -579,7 +594,7 @@ public final class Coordinator {
             asOfPlanner,
             state.getLastBackupMillis(),
             state.isRolledBack(),
-            catchUpLogger.getStepNanos());
+            forecast == null ? CatchUpForecast.Estimate.NONE : forecast.getEstimate());
     return new StatusReport(
         environment,
         state.getLayout(),

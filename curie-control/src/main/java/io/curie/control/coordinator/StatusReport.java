@@ -38,7 +38,7 @@ final class StatusReport {
   /**
    * The coordinator's knowledge.
    *
-   * @param catchUpNanos how long this coordinator has seen the catch-up in its current state
+   * @param catchUpEstimate that of the listed catch-up
    */
   record CoordinatorView(
       NodeTracker nodes,
@@ -53,7 +53,7 @@ final class StatusReport {
       AsOfPlanner asOfPlanner,
       long lastBackupMillis,
       boolean isRolledBack,
-      long catchUpNanos) {}
+      CatchUpForecast.Estimate catchUpEstimate) {}
 
   private final Environment environment;
   private final @Nullable SiteLayout layout;
@@ -141,7 +141,7 @@ final class StatusReport {
     double fraction =
         catchUp == null || catchUp.isAdmitted()
             ? view.returnTracker().getAdmittedFraction(epoch)
-            : getFraction(catchUp, view);
+            : view.catchUpEstimate().percent() / 100.0;
     return Map.of(
         "sites",
         view.returnTracker().listAwaitedSites().stream().map(this::getSiteName).toList(),
@@ -441,33 +441,13 @@ final class StatusReport {
     description.put("state", catchUp.isAdmitted() ? "applying" : "transferring");
     description.put("round", catchUp.round().number());
     if (view != null) {
-      double fraction = getFraction(catchUp, view);
       description.put("bytes", TransferSize.sum(view.progress()).byteCount());
       description.put("full_sync_count", FullSyncStatus.sum(view.progress()).receivingCount());
-      description.put("percent", (int) (100 * fraction));
-      description.put(
-          "remaining_s",
-          fraction == 0
-              ? null
-              : (long) Math.ceil(view.catchUpNanos() / 1e9 * (1 - fraction) / fraction));
+      description.put("percent", view.catchUpEstimate().percent());
+      description.put("remaining_s", view.catchUpEstimate().remainingSeconds());
+      description.put("slowest_node", view.catchUpEstimate().slowestNode());
     }
     return description;
-  }
-
-  private double getFraction(CatchUp catchUp, CoordinatorView view) {
-    return view.progress().stream().mapToDouble(report -> getFraction(catchUp, report)).sum()
-        / environment.cluster().partitionCount();
-  }
-
-  /** Returns the part of {@code catchUp}'s current state that one partition has completed. */
-  private static double getFraction(CatchUp catchUp, PartitionProgress report) {
-    if (report.catchUp().appliedCatchUpId() == catchUp.id()) {
-      return 1;
-    }
-    boolean isOutdated =
-        report.catchUp().stagedPinId() != 0
-            && (catchUp.isAdmitted() || report.catchUp().stagedPinId() != catchUp.pinId());
-    return isOutdated ? 0 : report.catchUp().completedFraction();
   }
 
   private String getSiteName(int site) {

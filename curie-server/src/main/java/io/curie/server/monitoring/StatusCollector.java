@@ -192,7 +192,7 @@ final class StatusCollector implements MultiCollector {
             item -> findNumber(item, "lag_ms", MILLIS_PER_SECOND)),
         createGauge(
             "replication_catch_up_ratio",
-            "Progress of the current round or write-back of a catch-up from the peer site",
+            "Estimated progress of the whole catch-up from the peer site",
             peers,
             peerLabels,
             item -> findNumber(item, "catch_up.percent", 100)));
