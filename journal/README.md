@@ -73,6 +73,8 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [heal-budget](heal-budget.md) | What a heal costs now, and the remaining steps |
 | | [tag-spool](tag-spool.md) | One pass for a catch-up's postings |
 | | [sparse-heal](sparse-heal.md) | Compaction settings, one bound for the posting logs, and what a sparse heal costs |
+| | [heal-progress](heal-progress.md) | One estimate for a whole heal, and fewer leaderships for its slowest node |
+| | [heal-spike](heal-spike.md) | Why requests took seconds just after a catch-up's admission |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |

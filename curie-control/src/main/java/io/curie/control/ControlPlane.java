@@ -26,6 +26,7 @@ import io.curie.control.coordinator.CoordinatorMessage.ForwardedTerms;
 import io.curie.control.coordinator.CoordinatorMessage.LagReport;
 import io.curie.control.coordinator.CoordinatorMessage.NodeProbe;
 import io.curie.control.coordinator.CoordinatorMessage.SiteVersion;
+import io.curie.control.coordinator.CoordinatorMessage.StagingBacklog;
 import io.curie.control.coordinator.CoordinatorMessage.TermReply;
 import io.curie.control.coordinator.CoordinatorMessage.TermRequest;
 import io.curie.control.coordinator.GrantTimer;
@@ -257,6 +258,13 @@ public final class ControlPlane implements EpochService {
   public void reportFrontiers(List<StageFrontier> frontiers) {
     if (environment.isSiteAtLeast(FormatVersion.V6)) {
       coordinatorClient.send(new LagReport(frontiers));
+    }
+  }
+
+  @Override
+  public void reportStagingBacklog() {
+    if (environment.isSiteAtLeast(FormatVersion.V6)) {
+      coordinatorClient.send(new StagingBacklog());
     }
   }
 

@@ -103,6 +103,15 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         .scheduler()
         .repeat(HEARTBEAT_PERIOD, () -> runPeriodicTasks(purgeListener));
     services.environment().scheduler().repeat(FRONTIER_PERIOD, this::reportFrontiers);
+    services.environment().scheduler().repeat(FRONTIER_PERIOD, this::reportStagingBacklog);
+  }
+
+  private void reportStagingBacklog() {
+    if (replicas.values().stream()
+        .map(replica -> replica.getLeadership().findLeader())
+        .anyMatch(leader -> leader != null && leader.hasStagingBacklog())) {
+      services.epochs().reportStagingBacklog();
+    }
   }
 
   private void reportFrontiers() {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ final class LeafList {
 
   /** Two compressed references and an abbreviation. */
   private static final int COPIED_BYTES_PER_LEAF = 4 * Long.BYTES;
+
+  private static final int MAX_RESOLVED_BOUND_COUNT = 256;
 
   /** Marks a group that one count has passed since its last change. The second one sums it. */
   private static final LeafGroup VISITED = new LeafGroup(List.of());
@@ -29,6 +33,9 @@ final class LeafList {
   private final BitSet partitions;
 
   private final SortedKeys bounds;
+
+  /** The lower bounds of leaves whose tags a query has had to resolve. A copy starts empty. */
+  private final NavigableSet<byte[]> resolvedBounds = new TreeSet<>(Arrays::compareUnsigned);
 
   /** A cache with an element for each full group, so readers of snapshots may race. */
   private @Nullable LeafGroup[] groups;
@@ -149,6 +156,22 @@ final class LeafList {
     if (groupIndex < groups.length && groups[groupIndex] != null) {
       groups[groupIndex] = null;
     }
+  }
+
+  /** Notes that a query has resolved the tags of a leaf, as each later one would have to. */
+  void recordResolution(int index) {
+    if (resolvedBounds.size() < MAX_RESOLVED_BOUND_COUNT) {
+      resolvedBounds.add(getLowerBound(index));
+    }
+  }
+
+  boolean hasResolution() {
+    return !resolvedBounds.isEmpty();
+  }
+
+  /** Removes a {@link #recordResolution}, and returns the index that its leaf has now. */
+  int removeResolution() {
+    return find(resolvedBounds.removeFirst());
   }
 
   /** Must accompany each change to a leaf. */

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -388,23 +389,36 @@ final class PostingTree {
     }
   }
 
-  /** An incomplete batch starts if {@code isUrgent}, or if half of a leaf's time has passed. */
-  private void startBatchIfDue(boolean isUrgent) {
+  /**
+   * An incomplete batch starts if {@code isUrgent}, or if half of a leaf's time has passed. A batch
+   * also takes the leaves whose tags queries have to resolve, which the sweep may reach in minutes.
+   */
+  void startBatchIfDue(boolean isUrgent) {
     long urgentPosition = getExpiryPosition(2 * PostingLogBudget.LOG_PART_COUNT);
-    if (isBatchRunning
-        || duePositions.isEmpty()
-        || !(isUrgent
-            || duePositions.size() >= BATCH_LEAF_COUNT
-            || (hasChangeBelow(urgentPosition) && duePositions.first() < urgentPosition))) {
+    boolean hasDueBatch =
+        !duePositions.isEmpty()
+            && (isUrgent
+                || duePositions.size() >= BATCH_LEAF_COUNT
+                || (hasChangeBelow(urgentPosition) && duePositions.first() < urgentPosition));
+    if (isBatchRunning || isDropped || !(hasDueBatch || leaves.hasResolution())) {
       return;
     }
-    List<byte[]> lowerBounds = new ArrayList<>();
+    Set<byte[]> lowerBounds = new TreeSet<>(Arrays::compareUnsigned);
     while (lowerBounds.size() < 2 * BATCH_LEAF_COUNT && !duePositions.isEmpty()) {
       lowerBounds.add(changedLeaves.get(duePositions.pollFirst()));
     }
+    while (lowerBounds.size() < 3 * BATCH_LEAF_COUNT && leaves.hasResolution()) {
+      int leafIndex = leaves.removeResolution();
+      if (view.hasEndedTags(leafIndex) && leaves.get(leafIndex).getMerge() == null) {
+        lowerBounds.add(leaves.getLowerBound(leafIndex));
+      }
+    }
+    if (lowerBounds.isEmpty()) {
+      return;
+    }
     isBatchRunning = true;
     runBatch(
-        lowerBounds,
+        List.copyOf(lowerBounds),
         store::readInBackground,
         () -> {
           isBatchRunning = false;

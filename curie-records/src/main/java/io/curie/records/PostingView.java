@@ -35,7 +35,7 @@ record PostingView(
 
   /** Returns the postings of a leaf: its block with its changes. */
   BlockMerger readLeaf(int leafIndex) {
-    return leaves.get(leafIndex).readPostings(new BlockReader(readBlock(leafIndex)), tagStates);
+    return readPostings(leafIndex, new BlockReader(readBlock(leafIndex)));
   }
 
   /** Like {@link #readLeaf}, but valid only until the next call on any live view. */
@@ -44,9 +44,14 @@ record PostingView(
         cache == null || leaves.get(leafIndex).getBlockBytes() == 0
             ? null
             : cache.borrow(encodeBlockKey(leaves.getLowerBound(leafIndex)));
-    return block == null
-        ? readLeaf(leafIndex)
-        : leaves.get(leafIndex).readPostings(block, tagStates);
+    return block == null ? readLeaf(leafIndex) : readPostings(leafIndex, block);
+  }
+
+  private BlockMerger readPostings(int leafIndex, BlockReader block) {
+    if (cache != null && hasEndedTags(leafIndex)) {
+      leaves.recordResolution(leafIndex);
+    }
+    return leaves.get(leafIndex).readPostings(block, tagStates);
   }
 
   boolean hasEndedTags(int leafIndex) {

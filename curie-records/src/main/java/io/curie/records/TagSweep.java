@@ -67,6 +67,8 @@ public final class TagSweep {
   }
 
   private void runStep(Pacer stepPacer, byte[] position) {
+    // Without writes, nothing else would merge the leaves that queries read.
+    indexes.getWriters().forEach(writer -> writer.getTree().startBatchIfDue(/* isUrgent= */ false));
     if (remainingTrees.isEmpty() && needsPass) {
       needsPass = false;
       indexes.getWriters().forEach(writer -> remainingTrees.add(writer.getTree()));

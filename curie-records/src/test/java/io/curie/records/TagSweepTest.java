@@ -9,7 +9,9 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
+import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +52,24 @@ final class TagSweepTest {
     assertThat(records.getStore().getWriteCount() - startWriteCount)
         .as("a block and a header, or two of each after a split")
         .isBetween(2L, 4L);
+  }
+
+  @Test
+  void leafThatAQueryReadsIsMergedBeforeItsTurn() {
+    IndexStore indexes = records.getIndexes();
+    PostingView view = indexes.getWriters().getFirst().getTree().getView();
+    IndexQuery query =
+        indexes.createQuery(
+            indexes.getDefinitions().getFirst(),
+            Where.equal("id", KEY_COUNT),
+            BitSet.valueOf(new long[] {1}));
+    assertThat(RecordWriter.readPage(query, HitOrder.UNORDERED, null, 10)).hasSize(1);
+    assertThat(view.hasEndedTags(view.leaves().size() - 1)).isTrue();
+
+    pacer.runNextTask();
+
+    assertThat(view.hasEndedTags(view.leaves().size() - 1)).isFalse();
+    assertThat(view.hasEndedTags(view.leaves().size() / 2)).isTrue();
   }
 
   @Test

@@ -63,4 +63,7 @@ public interface EpochService {
 
   /** Tells the coordinator how far the shard's slowest leaders have come, for the status. */
   default void reportFrontiers(List<StageFrontier> frontiers) {}
+
+  /** Tells the coordinator that rows of a catch-up wait for this shard. It counts for 2 s. */
+  default void reportStagingBacklog() {}
 }

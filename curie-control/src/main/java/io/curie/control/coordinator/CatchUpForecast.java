@@ -222,10 +222,9 @@ final class CatchUpForecast {
   private double estimateWriteBack(double stepSeconds, double now) {
     double expectedSeconds = WRITE_BACK_RATIO * (stepStartSeconds - startSeconds);
     double unmeasuredSeconds = estimateUnmeasured(expectedSeconds, now - stepStartSeconds);
-    if (Double.isInfinite(stepSeconds)) {
-      return getMeanFraction() == 0 ? unmeasuredSeconds : stepSeconds;
-    }
-    return stepSeconds;
+    // Until then, the time of the sweep would dominate the rate.
+    boolean isMeasured = Arrays.stream(olderSample.fractions()).allMatch(fraction -> fraction > 0);
+    return isMeasured ? stepSeconds : Math.min(stepSeconds, unmeasuredSeconds);
   }
 
   private static double estimateUnmeasured(double expectedSeconds, double elapsedSeconds) {

@@ -1,6 +1,5 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
@@ -66,6 +65,7 @@ public final class Coordinator {
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final CatchUpLogger catchUpLogger;
+  private final CatchUpMonitor catchUpMonitor;
   private final BackupOperations backups;
   private final AsOfPlanner asOfPlanner;
   private final EpochPlanner planner;
@@ -86,7 +86,6 @@ public final class Coordinator {
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long allTermsDueNanos = Long.MIN_VALUE;
   private long announcementNanos;
-  private @Nullable CatchUpForecast forecast;
   private long weightRound;
   private long tickCount;
 
@@ -171,6 +170,7 @@ public final class Coordinator {
             group.getTerm());
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
     catchUpLogger = new CatchUpLogger(environment.clock());
+    catchUpMonitor = new CatchUpMonitor(environment, progress, nodes, weights);
   }
 
   void start() {
@@ -213,6 +213,8 @@ public final class Coordinator {
       links.stream()
           .filter(link -> link.getSite() == update.getSite())
           .forEach(link -> receivePeerUpdate(link, update));
+    } else if (message instanceof CoordinatorMessage.StagingBacklog) {
+      catchUpMonitor.recordBacklog(source);
     } else if (message instanceof CoordinatorMessage.SiteVersion version) {
       versions.receive(version);
     } else if (message instanceof AdminRequest request) {
@@ -284,24 +286,9 @@ public final class Coordinator {
     long round = getNowNanos() / WeightController.ROUND.toNanos();
     if (round != weightRound) {
       weightRound = round;
-      if (state.getEpoch().catchUp() != null) {
-        weights.recordCatchUp();
-      }
-      updateForecast(state.getEpoch().catchUp());
+      catchUpMonitor.recordRound(state.getEpoch().catchUp());
       isAnnouncementDue |= weights.updateWeights(state.getLayout());
     }
-  }
-
-  private void updateForecast(@Nullable CatchUp catchUp) {
-    if (catchUp == null) {
-      forecast = null;
-      return;
-    }
-    if (forecast == null || forecast.getCatchUpId() != catchUp.id()) {
-      int partitionCount = environment.cluster().partitionCount();
-      forecast = new CatchUpForecast(catchUp.id(), partitionCount, getNowNanos());
-    }
-    forecast.recordProgress(catchUp, progress.listCurrent(), nodes::getLeaderNode, getNowNanos());
   }
 
   /** No timeout may replace a release: a leader that is not heard may still use its grant. */
@@ -594,7 +581,7 @@ public final class Coordinator {
             asOfPlanner,
             state.getLastBackupMillis(),
             state.isRolledBack(),
-            forecast == null ? CatchUpForecast.Estimate.NONE : forecast.getEstimate());
+            catchUpMonitor.getEstimate());
     return new StatusReport(
         environment,
         state.getLayout(),

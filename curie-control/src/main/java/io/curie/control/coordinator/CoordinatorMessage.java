@@ -116,6 +116,11 @@ public sealed interface CoordinatorMessage extends ControlMessage {
   @Since(FormatVersion.V6)
   record LagReport(List<StageFrontier> frontiers) implements CoordinatorMessage {}
 
+  /** Says that the rows of a catch-up reach a shard faster than it stages them. */
+  @Tag(49)
+  @Since(FormatVersion.V6)
+  record StagingBacklog() implements CoordinatorMessage {}
+
   /**
    * An administrative operation. All of them are idempotent.
    *

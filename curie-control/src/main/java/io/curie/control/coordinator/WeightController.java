@@ -9,6 +9,7 @@ import io.curie.runtime.ClusterConfig;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +63,9 @@ final class WeightController {
   /** A node that has been slow and without weight for a minute is not merely busy or cold. */
   private static final int PERSISTENT_ROUND_COUNT = 240;
 
+  /** Slow staging reduces one weight in this many, so that the moved load overloads no peer. */
+  private static final int SHARDS_PER_SLOW_STAGER = 8;
+
   private static final int MAX_SILENT_ROUND_COUNT = 4;
   private static final int PERCENT_PER_ROUND = 3;
   private static final int MIN_HOLD_ROUND_COUNT = 4;
@@ -76,6 +80,10 @@ final class WeightController {
     int replicaCount;
     int percent;
     boolean isSlow;
+
+    /** The lowest slow rate in the running catch-up. Below 1, it keeps the weight from rising. */
+    double stagingRatio = 1;
+
     long delayMicros;
     List<Integer> laggingNodeIds = List.of();
 
@@ -139,7 +147,9 @@ final class WeightController {
     }
 
     void recordNormalRound() {
-      if (++normalRoundCount > holdRoundCount && (percent > 0 || !isLagging())) {
+      if (++normalRoundCount > holdRoundCount
+          && stagingRatio == 1
+          && (percent > 0 || !isLagging())) {
         percent = Math.min(FULL, percent + PERCENT_PER_ROUND);
         isSlow = false;
       }
@@ -237,6 +247,39 @@ final class WeightController {
   /** Records that the site is receiving or writing back a catch-up. */
   void recordCatchUp() {
     catchUpRoundCount = CATCH_UP_SLOW_ROUND_COUNT;
+  }
+
+  /**
+   * Multiplies the weight of a shard that {@link StagingRates} has found slow by its ratio. If too
+   * many are reduced already, it replaces one that was much faster.
+   */
+  void recordSlowStaging(Address address, double ratio) {
+    Shard shard = shards.get(address);
+    if (shard == null || !mayLowerWeight(shard)) {
+      return;
+    }
+    if (shard.stagingRatio == 1) {
+      List<Shard> slowShards =
+          shards.values().stream().filter(other -> other.stagingRatio < 1).toList();
+      if (slowShards.size() >= Math.ceilDiv(shards.size(), SHARDS_PER_SLOW_STAGER)) {
+        Shard fastest =
+            Collections.max(slowShards, Comparator.comparingDouble(other -> other.stagingRatio));
+        if (ratio >= StagingRates.MAX_SLOW_RATIO * fastest.stagingRatio) {
+          return;
+        }
+        fastest.stagingRatio = 1;
+      }
+      LOG.info(
+          "Shard {} of node {} stages the catch-up at {}% of the median rate; its load moves to its peers",
+          address.shard(), address.node(), (int) (100 * ratio));
+    }
+    shard.stagingRatio = Math.min(shard.stagingRatio, ratio);
+    shard.percent = (int) (shard.percent * ratio);
+  }
+
+  /** Lets the weights rise again that {@link #recordSlowStaging} has reduced. */
+  void endSlowStaging() {
+    shards.values().forEach(shard -> shard.stagingRatio = 1);
   }
 
   /** Runs one round, and returns whether a weight has changed. */

@@ -23,6 +23,9 @@ public final class CatchUpReceiver {
 
   private static final int CHUNKS_PER_ACKNOWLEDGMENT = 2;
 
+  /** A {@link RowWindow} lets chunks wait for up to a second before it slows the source. */
+  private static final long MIN_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final int partition;
   private final long catchUpId;
   private final long pinId;
@@ -100,6 +103,12 @@ public final class CatchUpReceiver {
       case DISCARDING -> 0;
       case SWEEPING, STAGED, IDLE -> 1;
     };
+  }
+
+  /** Returns whether this shard, and not the source or the link, limits the transfer. */
+  public boolean hasBacklog() {
+    return !arrivalNanos.isEmpty()
+        && clock.getMonotonicNanos() - arrivalNanos.element() >= MIN_BACKLOG_NANOS;
   }
 
   public TransferSize getSize() {

@@ -87,6 +87,11 @@ public final class CatchUpLeader implements ChunkProposer.Host {
     }
   }
 
+  /** See {@link CatchUpReceiver#hasBacklog}. */
+  public boolean hasStagingBacklog() {
+    return receiver != null && receiver.hasBacklog();
+  }
+
   public CatchUpProgress getProgress() {
     StagedRowsView rows = state.getRows();
     // The admission or the next round would run the remaining work ahead of all requests.

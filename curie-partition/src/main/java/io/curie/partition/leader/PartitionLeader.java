@@ -235,6 +235,11 @@ public final class PartitionLeader {
     return reporter.listFrontiers();
   }
 
+  /** Returns whether the rows of a catch-up wait for this shard. */
+  public boolean hasStagingBacklog() {
+    return catchUp.hasStagingBacklog();
+  }
+
   /** Returns the epoch whose grant this leader holds, or 0. */
   public long getGrantedEpoch() {
     return grant.isHeld() ? latestEpoch.number() : 0;

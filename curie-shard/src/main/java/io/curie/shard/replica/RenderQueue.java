@@ -3,6 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
+import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.ReplicaReply;
@@ -23,12 +24,20 @@ import org.jspecify.annotations.Nullable;
  * Bounds the records that a shard reads in one iteration for the reads that take a single step, so
  * that writes and heartbeats run between them. A read's size is unknown until it has run, so the
  * one that exceeds the budget is completed, and the next ones wait, holding no record.
+ *
+ * <p>The budget grows with the length of the iterations. A busy shard has few of them, so a fixed
+ * budget would let reads queue for seconds, although they need only a small part of its time.
  */
 final class RenderQueue {
   /** The {@link Read#kind} of the reads whose keys are held against writes. */
   static final Class<?> HELD_READ_KIND = ReplicaRequest.HoldWrites.class;
 
   private static final int CHUNKS_PER_ITERATION = 2;
+
+  /** An iteration gets a further budget for each such time that the last reads have waited. */
+  private static final long NANOS_PER_BUDGET = Duration.ofMillis(4).toNanos();
+
+  private static final int MAX_BUDGET_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
   /**
@@ -42,6 +51,7 @@ final class RenderQueue {
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {}
 
+  private final Clock clock;
   private final Scheduler scheduler;
   private final WaitingReads waitingReads;
 
@@ -51,23 +61,28 @@ final class RenderQueue {
    */
   private final WaitingReads heldReads;
 
-  private final long maxBytes;
+  private final long budgetBytes;
 
-  /** It is reset only after it has reached {@link #maxBytes}, so that small reads set no timer. */
-  private long readBytes;
+  /** It is renewed only after it is used up, so that small reads set no timer. */
+  private long remainingBytes;
+
+  private long exhaustionNanos;
 
   RenderQueue(Environment environment) {
+    clock = environment.clock();
     scheduler = environment.scheduler();
     waitingReads = new WaitingReads(environment, TIMEOUT, TIMEOUT);
     heldReads = new WaitingReads(environment, TIMEOUT, TIMEOUT);
-    maxBytes = (long) CHUNKS_PER_ITERATION * environment.tuning().chunkBytes();
+    budgetBytes = (long) CHUNKS_PER_ITERATION * environment.tuning().chunkBytes();
+    remainingBytes = budgetBytes;
   }
 
   /** Counts {@code record}, which a reader has just read, toward this iteration. */
   CrdtRecord chargeRecord(CrdtRecord record) {
     boolean hadBudget = hasBudget();
-    readBytes += record.getSizeBytes();
+    remainingBytes -= record.getSizeBytes();
     if (hadBudget && !hasBudget()) {
+      exhaustionNanos = clock.getMonotonicNanos();
       scheduler.schedule(Duration.ZERO, this::runWaitingReads);
     }
     return record;
@@ -112,11 +127,12 @@ final class RenderQueue {
 
   /** Returns whether {@link #submitRead} would run its reader at once. */
   boolean hasBudget() {
-    return readBytes < maxBytes;
+    return remainingBytes > 0;
   }
 
   private void runWaitingReads() {
-    readBytes = 0;
+    long waitNanos = clock.getMonotonicNanos() - exhaustionNanos;
+    remainingBytes = budgetBytes * Math.clamp(waitNanos / NANOS_PER_BUDGET, 1, MAX_BUDGET_COUNT);
     for (Runnable read; hasBudget() && (read = pollNextRead()) != null; ) {
       read.run();
     }
