@@ -55,7 +55,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [time-table](time-table.md) | Where the main job's time goes, and what the fixes of 0.3.1 cost |
 | | [lagging-members](lagging-members.md) | A node that was down replays a spool instead of receiving snapshots |
 | | [feedback-loops](feedback-loops.md) | A request's cost must not grow with the lag or with an admission's size |
-| | [site-run](site-run.md) | One measured site beside one that only writes, with checked answers |
+| | [site-run](site-run.md) | One measured site beside sites that only write, with checked answers |
 | | [hot-keys](hot-keys.md) | Gets of hot keys go to followers, and equal gets share a rendering |
 | | [overloaded-large-site](overloaded-large-site.md) | Why overloaded large sites stayed overloaded |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |

@@ -1,4 +1,4 @@
-# The site run: the limits of five sites with the machines of two
+# The site run: the limits of five sites with fewer machines
 
 ## Problem
 
@@ -33,10 +33,37 @@ Every site applies every write three times, whatever its size. At 100%, a node o
 | Small sites that empty the deltas which they receive | The experiments did that. It needs code in the server that drops data, rules out the final comparison, and still saturated between 150% and 190%. |
 | Sites of one node, with one replica | All sites have the same shard count, so two shards would apply all writes. |
 | A generator that speaks the stream protocol | It would be a second implementation of epochs and streams. |
-| **One writing site as large as the measured one** | Chosen. It has the same 40 machines as the four small ones, applies no more per node than the measured site, and serves no reads. The servers are unchanged, and all records are compared at the end. |
+| **Normal sites that get only writes** | Chosen. The servers are unchanged, and all records are compared at the end. |
 
-The price is that the measured site has one stream in each direction instead of four, and admits one origin's epochs. Streams and epochs took 3% of its CPU with four, and 23,000 messages a second. The hottest key also has two concurrent writers instead of five.
-The script accepts any list of sizes, so a run with more machines can have four writing sites.
+The first guess was that one writing site of 40 nodes would have a wide margin, because it serves no reads. It has none, since a local write costs far more than a remote one:
+
+| Experiment | Measured site | Writing site |
+| --- | --- | --- |
+| 3 + 3 nodes, 8,000 writes/s in the writing site and almost no other load: a shard's running time | 0.19 | 0.46 |
+| 4 + 4 nodes of 3 cores at 200%: cores of a node; a shard's running time | 1.71; 0.72 | 1.68; 0.71 |
+| The same at 300% | 1.84; 0.70, and no failure | 2.05; 0.76, and 9% of the writes failed |
+
+These are single runs on busy machines. In the last two rows, the host withheld over a third of the CPU time that the run asked for.
+If one site's writes cost a node of 40 one unit as remote writes, they cost 2.5 as local ones, and the measured site's reads cost at least 4.5. That gives this extrapolation:
+
+| Writing sites | Machines | Units per node; the measured site has 11 or more | Local writes of the hottest key at 300% |
+| --- | --- | --- | --- |
+| 4 x 10 | 40 | 26 | 4,500/s |
+| 1 x 40 | 40 | 11 | 18,000/s |
+| 4 x 20 | 80 | 13 | 4,500/s |
+| **2 x 40** | 80 | **8** | 9,000/s |
+
+With one writing site, the hottest key about doubles the work of its shards, which may end a ramp between 150% and 200%. So the manual recommends two. Each step names the side that failed, and has both sides' CPU.
+The measured site then has two streams in each direction instead of four. Streams and epochs took 3% of its CPU with four.
+
+Sending the writes as bulks was built and removed. It saved nothing: 0.57 of a shard at 7,000 writes/s. A bulk also runs the writes of one key in turn, so the hottest key would have set the latency of each large one.
+
+## Forty nodes on one machine
+
+Forty cold JVMs on 9 cores had not finished compiling after 7 minutes, so a site's nodes can share one. An experiment on ebdf0299 also slowed all clocks 16 times, so that each node saw the peak.
+That needed hooks in the server's loop, clocks and disk, and overstated CPU time 1.5 times. It was left out: the simulator already counts messages at any rate, and `MessageCountTest` bounds them at 40 nodes with remote writes.
+
+On 32 cores, the whole script with 40 + 6 nodes took 256 s. The site held 10%, or 15,000 operations/s, at 800 to 920 µs and 3.6 to 6.0 frames per operation. At 15% the writing site fell behind. The host withheld a quarter of the CPU time.
 
 ## Checks
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /** This process's part of the load of one step, which runs until it is closed. */
 final class SiteTraffic implements AutoCloseable {
@@ -27,23 +26,14 @@ final class SiteTraffic implements AutoCloseable {
   /** Only the process that writes a case can check it, so it reads some in the measured site. */
   private static final double READS_PER_REMOTE_WRITE = 0.005;
 
-  /** A client splits a bulk by leader only if each gets several of its writes. */
-  private static final int BULK_WRITES_PER_NODE = 10;
-
-  private static final int MAX_BULK_SIZE = 1000;
-  private static final int MIN_BULKS_PER_SECOND = 20;
-
   /** The responses of one kind. Thread-safe. */
   private static final class Counter {
     final LongAdder successCount = new LongAdder();
     final LongAdder failureCount = new LongAdder();
     double rate;
-    int bulkSize = 1;
 
     StepOutcome.Counts getCounts(double seconds) {
-      double intendedCount = rate * seconds;
-      return new StepOutcome.Counts(
-          intendedCount, intendedCount * bulkSize, successCount.sum(), failureCount.sum());
+      return new StepOutcome.Counts(rate * seconds, successCount.sum(), failureCount.sum());
     }
   }
 
@@ -55,14 +45,8 @@ final class SiteTraffic implements AutoCloseable {
   private final long startNanos = Clock.getNanos();
   private double seconds;
 
-  /**
-   * Starts the load.
-   *
-   * @param siteRate the requests per second of all processes to the measured site
-   * @param remoteNodeCount the nodes of a writing site
-   */
-  SiteTraffic(
-      Run run, Registry registry, double siteRate, int remoteNodeCount, SplittableRandom random) {
+  /** Starts the load. All processes together send {@code siteRate} requests a second to site 0. */
+  SiteTraffic(Run run, Registry registry, double siteRate, SplittableRandom random) {
     this.run = run;
     this.random = random;
     ProcessSlot process = run.getProcess();
@@ -74,7 +58,11 @@ final class SiteTraffic implements AutoCloseable {
     if (run.getSiteCount() > 1 && (process.isRemote() || process.remoteCount() == 0)) {
       int writerCount = process.isRemote() ? process.remoteCount() : process.count();
       remote.rate = REMOTE_WRITES_PER_REQUEST * siteRate / writerCount;
-      startRemoteWrites(registry, remoteNodeCount);
+      startLoad(
+          registry.createSource(List.of("write")),
+          remote.rate,
+          site -> process.isRemote() ? site == run.getHomeSite() : site != MEASURED_SITE,
+          (request, response, _) -> countResponse(remote, request, response));
     }
     if (process.isRemote()) {
       startLoad(
@@ -85,34 +73,11 @@ final class SiteTraffic implements AutoCloseable {
     }
   }
 
-  /** Bulks cost the generators and the writing sites less, and replicate like single writes. */
-  private void startRemoteWrites(Registry registry, int nodeCount) {
-    int maxSize = Math.min(MAX_BULK_SIZE, BULK_WRITES_PER_NODE * nodeCount);
-    remote.bulkSize = Math.clamp((long) (remote.rate / MIN_BULKS_PER_SECOND), 1, maxSize);
-    Load.Source writes = registry.createSource(List.of("write"));
-    Load.Source bulks =
-        (site, generator) ->
-            new Request.Bulk(
-                run.getTable(),
-                Stream.generate(() -> (Request.RecordWrite) writes.createRequest(site, generator))
-                    .limit(remote.bulkSize)
-                    .toList(),
-                null);
-    ProcessSlot process = run.getProcess();
-    startLoad(
-        remote.bulkSize == 1 ? writes : bulks,
-        remote.rate / remote.bulkSize,
-        site -> process.isRemote() ? site == run.getHomeSite() : site != MEASURED_SITE,
-        (request, response, _) -> countResponse(remote, request, response));
-  }
-
   private void startLoad(
       Load.Source source, double rate, IntPredicate includesSite, Session.Recorder recorder) {
     List<Session> sessions =
         run.listSessions(includesSite).stream().map(each -> each.withRecorder(recorder)).toList();
-    Pacing pacing = Pacing.createOpenLoop(rate);
-    int maxInFlight = pacing.maxInFlight() / remote.bulkSize;
-    loads.add(new Load(sessions, source, new Pacing(rate, maxInFlight), random.split()));
+    loads.add(new Load(sessions, source, Pacing.createOpenLoop(rate), random.split()));
   }
 
   private void recordLocal(Request request, Response response, long latencyNanos) {
@@ -123,15 +88,11 @@ final class SiteTraffic implements AutoCloseable {
     }
   }
 
-  /** Returns whether all operations of {@code request} have succeeded. */
+  /** Returns whether {@code request} has succeeded. */
   private boolean countResponse(Counter counter, Request request, Response response) {
     List<Response.Failure> failures = Session.listFailures(request, response);
-    int operationCount = request instanceof Request.Bulk bulk ? bulk.operations().size() : 1;
-    counter.successCount.add(operationCount - failures.size());
-    if (!failures.isEmpty()) {
-      counter.failureCount.add(failures.size());
-      failures.forEach(run::reportError);
-    }
+    failures.forEach(run::reportError);
+    (failures.isEmpty() ? counter.successCount : counter.failureCount).increment();
     return failures.isEmpty();
   }
 

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 
 /**
  * The registry's mix in the first site, while the other sites make the writes that four equal ones
- * would. It shows the limits of five full sites with the machines of two; see journal/site-run.md.
+ * would. It shows the limits of five full sites with fewer machines; see journal/site-run.md.
  */
 public final class SiteWorkload implements Workload {
   /** The peak of 750,000 operations a second, on five sites of 40 nodes. */
@@ -58,7 +58,6 @@ public final class SiteWorkload implements Workload {
     private final Registry registry;
     private final SplittableRandom random;
     private final double fullRate;
-    private final int remoteNodeCount;
 
     Execution(Run run, Registry registry) {
       this.run = run;
@@ -68,7 +67,6 @@ public final class SiteWorkload implements Workload {
           options.getRate() > 0
               ? options.getRate()
               : PEAK_RATE_PER_NODE * run.readTopology(MEASURED_SITE).nodes().size();
-      remoteNodeCount = run.readTopology(run.getSiteCount() - 1).nodes().size();
     }
 
     /** Cold JVMs would fall so far behind the first step's rate that they could not recover. */
@@ -105,7 +103,7 @@ public final class SiteWorkload implements Workload {
     }
 
     private SiteTraffic startTraffic(double percent) {
-      return new SiteTraffic(run, registry, fullRate * percent / 100, remoteNodeCount, random);
+      return new SiteTraffic(run, registry, fullRate * percent / 100, random);
     }
   }
 }

@@ -29,18 +29,13 @@ record StepOutcome(
   /** Arrivals are a Poisson process, which rarely falls this many deviations short. */
   private static final int MAX_DEVIATION_COUNT = 4;
 
-  /**
-   * The operations of one kind.
-   *
-   * @param variance that of the number of arrivals, which bulks raise
-   */
-  record Counts(double intendedCount, double variance, long successCount, long failureCount) {
-    static final Counts NONE = new Counts(0, 0, 0, 0);
+  /** The operations of one kind. */
+  record Counts(double intendedCount, long successCount, long failureCount) {
+    static final Counts NONE = new Counts(0, 0, 0);
 
     Counts add(Counts other) {
       return new Counts(
           intendedCount + other.intendedCount,
-          variance + other.variance,
           successCount + other.successCount,
           failureCount + other.failureCount);
     }
@@ -50,7 +45,8 @@ record StepOutcome(
       if (failureCount > 0 && failureCount >= MAX_FAILED_RATIO * sentCount) {
         faults.add("%d of %d %s failed".formatted(failureCount, sentCount, subject));
       }
-      if (sentCount < MIN_SENT_RATIO * intendedCount - MAX_DEVIATION_COUNT * Math.sqrt(variance)) {
+      if (sentCount
+          < MIN_SENT_RATIO * intendedCount - MAX_DEVIATION_COUNT * Math.sqrt(intendedCount)) {
         faults.add("only %d of %.0f %s were sent".formatted(sentCount, intendedCount, subject));
       }
     }

@@ -86,8 +86,8 @@ final class SiteRunTest {
       long wrongCount,
       String expectedFault) {
     var healthy =
-        new StepOutcome(new Counts(1e6, 1e6, 1_000_000, 0), Counts.NONE, 0, List.of(), false, 0);
-    var counts = new Counts(1e6, 1e6, successCount, failureCount);
+        new StepOutcome(new Counts(1e6, 1_000_000, 0), Counts.NONE, 0, List.of(), false, 0);
+    var counts = new Counts(1e6, successCount, failureCount);
     var other = new StepOutcome(counts, Counts.NONE, wrongCount, List.of(), false, 0);
 
     assertThat(healthy.add(StepOutcome.fromJson(other.toJson())).listFaults())
