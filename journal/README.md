@@ -17,6 +17,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [safe-writes](safe-writes.md) | Writes that need a context, forms and discards |
 | | [tombstones](tombstones.md) | Every delete leaves a tombstone, which is pruned with the record's floors |
 | | [regional-survivors](regional-survivors.md) | A restricted edit records its access, for the case of a concurrent delete |
+| | [table-copies](table-copies.md) | A copy repeats each write with its timestamp, and wraps the entries of its history |
 | | [dropped-history](dropped-history.md) | A drop ends the history that its site had applied, and each site removes that by itself |
 | Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |
 | | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |

@@ -6,4 +6,4 @@
 - **Fix:** It copies the unabbreviated content. A record of over 512 KiB with a conflict is copied by repeating the writes that its entries come from
   (`WriteReplay`), so an object that has grown past 16 MiB needs no larger request.
 - **Cost:** A small copy stores shared members once per object. A large one takes one more read.
-- **Test:** `ResolutionTest.contentRepeatsLargeSharedMembersInEachObject`, `WriteReplayTest`, `RecoveryTest.conflictingObjectLargerThanARequestIsCopied`
+- **Test:** `ResolutionTest.contentRepeatsLargeSharedMembersInEachObject`, `CopyStepsTest`, `RecoveryTest.conflictingObjectLargerThanARequestIsCopied`

@@ -256,6 +256,12 @@ final class BackupCommand {
     @Parameters(index = "2", paramLabel = "NEW_TABLE")
     private String targetTable;
 
+    @Option(
+        names = "--keep-erasures",
+        description =
+            "Erase the keys that are erased in TABLE also under the name NEW_TABLE, for good.")
+    private boolean keepsErasures;
+
     @Override
     void run() throws IOException {
       Limits.checkName("TABLE", sourceTable);
@@ -269,19 +275,34 @@ final class BackupCommand {
       }
       printRemark("Copying from %s, the %s.".formatted(manifest.id(), describeBackup(manifest)));
       try (CurieClient client = target.openClient(site)) {
-        TableRestore.Counts counts =
-            new TableRestore(connect(), client, selection.getDirectory(), this::printRemark)
-                .copyTable(manifest, sourceTable, targetTable);
-        if (counts.equals(new TableRestore.Counts(0, 0, 0))) {
+        var restore =
+            new TableRestore(connect(), client, selection.getDirectory(), this::printRemark);
+        if (keepsErasures) {
+          restore.keepErasures();
+        }
+        TableRestore.Counts counts = restore.copyTable(manifest, sourceTable, targetTable);
+        if (counts.equals(TableRestore.Counts.NONE)) {
           throw new IOException(manifest.id() + " has no record in table " + sourceTable);
         }
-        var table = new TextTable("TABLE", "COPIED", "ERASED", "REJECTED");
+        var table = new TextTable("TABLE", "COPIED", "ERASED", "REJECTED", "HISTORY");
         table.addRow(
-            targetTable, counts.copiedCount(), counts.erasedCount(), counts.rejectedCount());
+            targetTable,
+            counts.copiedCount(),
+            counts.erasedCount(),
+            counts.rejectedCount(),
+            counts.entryCount());
         printResult(table);
+        if (counts.erasedCount() > 0 && !keepsErasures && !targetTable.equals(sourceTable)) {
+          printRemark(
+              "%s accepts writes to the erased keys. If it replaces %s, repeat the command with --keep-erasures."
+                  .formatted(targetTable, sourceTable));
+        }
         if (counts.rejectedCount() > 0) {
           throw new IOException(
               "the copy is incomplete: " + counts.rejectedCount() + " records were rejected");
+        }
+        if (counts.rejectedEntryCount() > 0) {
+          throw new IOException("the copy has all records, but its history is incomplete");
         }
       }
     }

@@ -252,6 +252,7 @@ final class CopyErasureTest {
             backup.files().subList(1, backup.partitionCount()),
             null,
             null,
+            null,
             null);
 
     restoreTable(getNodeUrl(), salvage, "scratch", "later");

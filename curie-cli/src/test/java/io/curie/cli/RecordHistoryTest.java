@@ -170,9 +170,10 @@ final class RecordHistoryTest {
     erasure.assertFailure(1, "a copy of the table still holds the record");
     assertThat(erasure.output()).contains("copy before: holds the record");
     assertThat(execute("history cases erased -s 1").assertSuccess().output()).isEmpty();
-    assertThat(ClusterFiles.findText(cluster, marker)).isEmpty();
+    assertThat(execute("history before erased -s 1").assertSuccess().output()).contains(marker);
 
     execute("erase before erased --yes").assertSuccess();
+    assertThat(ClusterFiles.findText(cluster, marker)).isEmpty();
     assertThat(execute("erasure-status cases erased").assertSuccess().output())
         .contains("copy before: purged");
   }

@@ -308,7 +308,7 @@ final class RecoveryTest {
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(execute("backup restore-table " + backups + " cases repair").getLines().getLast())
-          .matches("repair +600 +1 +0");
+          .matches("repair +600 +1 +0 +0");
     }
     execute("get repair filler7").assertFailure(3, "does not exist");
     execute("update repair case --increment count=1 --add symptoms=cough").assertSuccess();

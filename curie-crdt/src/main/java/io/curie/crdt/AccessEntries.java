@@ -74,6 +74,17 @@ final class AccessEntries {
     return AccessEntriesGrantCodec.decode(access.readValue());
   }
 
+  /** Returns {@code access} without the dots of its values. */
+  static Entry omitSources(Entry access) {
+    var grant =
+        new Grant(
+            getGrant(access).fields().stream()
+                .map(field -> new MatchedField(field.path(), field.terms(), null))
+                .toList());
+    byte[] value = AccessEntriesGrantCodec.encode(grant, new ByteWriter()).toByteArray();
+    return Entry.of(EntryKey.ACCESS_KEY, value, access.stamp());
+  }
+
   static boolean isEffective(Entry access, CrdtRecord record) {
     return record.openReader().scan(EntryKey.ROOT_PATH, entry -> !precedes(entry, access)) != null
         || record.getSuppressedEntries().entries().stream()

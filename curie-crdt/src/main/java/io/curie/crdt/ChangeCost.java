@@ -33,6 +33,7 @@ public final class ChangeCost {
   public static long estimateDeltaCount(Mutation mutation) {
     return switch (Mutation.unwrap(mutation)) {
       case Mutation.Import imported -> imported.row().content().estimateStepCount();
+      case Mutation.Copy part -> part.steps().size();
       case Mutation.Revert revert -> revert.deltaCount();
       default -> 1;
     };

@@ -312,6 +312,9 @@ public final class CrdtRecord {
       return AccessEntries.removeOutdated(
           this, RevertPlan.fromBytes(revert.plan()).listDeltas(this, firstDot, timestampMillis));
     }
+    if (mutation instanceof Mutation.Copy || mutation instanceof Mutation.CopyHistory) {
+      return CopySteps.evaluateMutation(this, mutation, firstDot);
+    }
     if (mutation instanceof Mutation.Restricted restricted) {
       Mutation write = restricted.mutation();
       return new RecordAccess(restricted.restriction())

@@ -56,6 +56,14 @@ final class ElementTombstones {
         tombstone.stamp());
   }
 
+  /** Returns {@code tombstone} without its job and its last change. */
+  static Entry keepOnlyHashes(Entry tombstone) {
+    return Entry.of(
+        tombstone.copyPrefix(tombstone.keyLength()),
+        encodeValue(0, listHashes(tombstone), NO_JOB_ID, 0),
+        tombstone.stamp());
+  }
+
   /** Returns {@code delta} with the id of {@code job} in each tombstone that it writes. */
   static Delta addJob(Delta delta, String job) {
     if (!delta.hasKind(EntryKey.COUNTER)

@@ -84,6 +84,9 @@ public final class HistoryAccess {
   private final List<RecordedWrite> uncertainWrites = new ArrayList<>();
   private final Map<Restriction.Limit, Version4Presence> presenceByLimit = new HashMap<>();
 
+  /** That of the last row, whose dots the anchors have; see {@link CopiedWrite}. */
+  private int generation;
+
   /** The anchors of all members' limits, in their order. */
   private final List<List<Anchor>> anchorsByLimit = new ArrayList<>();
 
@@ -140,6 +143,11 @@ public final class HistoryAccess {
         .toList();
   }
 
+  /** Continues after the row {@code lastId} of the previous page. */
+  public void continueAfter(String lastId) {
+    generation = CopiedWrite.getGeneration(lastId);
+  }
+
   /** Returns the writes that {@link #render} has hidden only because a proof was missing. */
   public List<RecordedWrite> getUncertainWrites() {
     return uncertainWrites;
@@ -155,7 +163,35 @@ public final class HistoryAccess {
   }
 
   /** Returns what the token may see of the next older write, or null if that is nothing. */
-  public @Nullable HistoryEntry render(StoredWrite stored, List<String> siteNames) {
+  public @Nullable HistoryEntry render(StoredWrite row, List<String> siteNames) {
+    if (!row.write().isCopy()) {
+      return renderWrite(row, row, Actor.getSiteName(siteNames, row.write().actor()));
+    }
+    CopiedWrite copy = CopiedWrite.fromRow(row.write());
+    if (copy.generation() != generation || copy.isBoundary()) {
+      members.forEach(member -> replaceAnchors(member, copy));
+      generation = copy.generation();
+    }
+    return copy.isBoundary()
+        ? null
+        : renderWrite(new StoredWrite(copy.write(), copy.dot()), row, copy.siteName());
+  }
+
+  /** Without a boundary, nothing relates the values of a copy to the dots of its source. */
+  private static void replaceAnchors(Member member, CopiedWrite copy) {
+    boolean continues =
+        copy.isBoundary() && member.anchorsByLimit.stream().noneMatch(List::isEmpty);
+    List<Entry> values = continues ? copy.write().decodeEffect().after() : List.of();
+    for (int index = 0; index < member.anchorsByLimit.size(); index++) {
+      Restriction.Limit limit = member.restriction.limits().get(index);
+      List<Anchor> anchors = member.anchorsByLimit.get(index);
+      anchors.clear();
+      anchors.addAll(
+          listAnchors(limit, selectEntries(limit, values), copy.write().sequences(), null));
+    }
+  }
+
+  private @Nullable HistoryEntry renderWrite(StoredWrite stored, StoredWrite row, String siteName) {
     RecordedWrite write = stored.write();
     WriteEffect effect = write.decodeEffect();
     List<Restriction> permitting = new ArrayList<>();
@@ -165,7 +201,9 @@ public final class HistoryAccess {
       boolean isProved = true;
       for (int index = 0; index < member.anchorsByLimit.size(); index++) {
         Restriction.Limit limit = member.restriction.limits().get(index);
-        addSurvivorAnchors(limit, member.anchorsByLimit.get(index), member.accessEntries, stored);
+        if (generation == 0) {
+          addSurvivorAnchors(limit, member.anchorsByLimit.get(index), member.accessEntries, stored);
+        }
         Match match = followAnchors(limit, member.anchorsByLimit.get(index), stored, effect);
         isAllowed &= match != Match.NONE;
         isProved &= match == Match.PROVED;
@@ -180,7 +218,7 @@ public final class HistoryAccess {
     }
     if (permitting.isEmpty()) {
       if (isUncertain) {
-        uncertainWrites.add(write);
+        uncertainWrites.add(row.write());
       }
       return null;
     }
@@ -192,7 +230,7 @@ public final class HistoryAccess {
             .toList();
     return visible.isEmpty() && !changes.isEmpty() && write.operation() == Operation.UPDATE
         ? null
-        : write.toEntry(visible, siteNames);
+        : write.toEntry(visible, siteName);
   }
 
   /** The write of one of the {@code accessEntries} proves the value that a delete has removed. */
@@ -236,7 +274,7 @@ public final class HistoryAccess {
             return Match.UNCERTAIN;
           }
           return effect.details() != null
-                  || getPresence(limit).provesPresence(anchor, write, isBefore)
+                  || (generation == 0 && getPresence(limit).provesPresence(anchor, write, isBefore))
               ? Match.PROVED
               : Match.UNCERTAIN;
         };
@@ -275,7 +313,8 @@ public final class HistoryAccess {
   }
 
   private boolean isCommon(Dot dot) {
-    return dot.sequence() <= commonSequences.getOrDefault(dot.actor(), Long.MAX_VALUE);
+    return generation == 0
+        && dot.sequence() <= commonSequences.getOrDefault(dot.actor(), Long.MAX_VALUE);
   }
 
   private static Match findBestMatch(List<Anchor> anchors, Function<Anchor, Match> matcher) {
@@ -287,7 +326,10 @@ public final class HistoryAccess {
         limit,
         _ ->
             new Version4Presence(
-                record, writes, entries -> selectEntries(limit, entries), createMatcher(limit)));
+                record,
+                writes.stream().filter(write -> !write.isCopy()).toList(),
+                entries -> selectEntries(limit, entries),
+                createMatcher(limit)));
   }
 
   /** An array is one register, so that of an ancestor can hold the limited field too. */

@@ -50,6 +50,10 @@ final class ImportedEdits {
             });
   }
 
+  static boolean isImportTombstone(Entry entry) {
+    return entry.startsWith(PREFIX);
+  }
+
   /** Refuses the import if an earlier one has added one of its values to {@code before}. */
   void checkAreNew(CrdtRecord before) {
     Predicate<Value> wasImported = ElementTombstones.matchRemoved(before, PATH, -1);

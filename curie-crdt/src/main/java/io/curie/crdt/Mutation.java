@@ -266,6 +266,16 @@ public sealed interface Mutation {
     }
   }
 
+  /** One part of a {@link CopySteps}, whose {@code steps} are encoded deltas. */
+  @Tag(124)
+  @Encoded.Since(FormatVersion.V6)
+  record Copy(boolean isFirst, List<byte[]> steps) implements Mutation {}
+
+  /** Adds an entry to a record's history, which all sites must be able to decode. */
+  @Tag(125)
+  @Encoded.Since(FormatVersion.V6)
+  record CopyHistory(CopiedWrite entry) implements Mutation {}
+
   static Mutation withoutHistory(Mutation mutation) {
     return mutation instanceof Recorded recorded ? recorded.mutation() : mutation;
   }

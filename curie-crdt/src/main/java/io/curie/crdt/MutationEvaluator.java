@@ -107,7 +107,12 @@ final class MutationEvaluator {
               restartSequence,
               sequences);
       case Mutation.Refuse refuse -> throw refuse.error();
-      case Mutation.Import _, Mutation.Restricted _, Mutation.Recorded _, Mutation.Revert _ ->
+      case Mutation.Import _,
+          Mutation.Restricted _,
+          Mutation.Recorded _,
+          Mutation.Revert _,
+          Mutation.Copy _,
+          Mutation.CopyHistory _ ->
           throw new IllegalArgumentException("a mutation with several deltas needs evaluateAll");
       case Mutation.Erase _ -> {
         var erasure =

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One immutable entry of a record's history, as the write's site has created it. It travels as the
  * write's last delta, and is stored as a record of its own, which is called a row.
  *
- * @param sequences what the partition had applied, the write included
+ * @param sequences what the partition had applied, the write included; empty if {@link #isCopy}
  * @param effect an encoded {@link WriteEffect}, or nothing if that was too large
  */
 @Encoded
@@ -121,14 +121,14 @@ public record RecordedWrite(
 
   /** Decodes a delta that {@link Delta#isHistory}. */
   public static RecordedWrite fromDelta(Delta delta) {
-    return decode(delta.getEntry(0));
+    return decodeEntry(delta.getEntry(0));
   }
 
   public static RecordedWrite fromRow(CrdtRecord row) {
-    return decode(row.openReader().getEntry(0));
+    return decodeEntry(row.openReader().getEntry(0));
   }
 
-  static RecordedWrite decode(Entry entry) {
+  static RecordedWrite decodeEntry(Entry entry) {
     if (entry.getKind() != EntryKey.HISTORY) {
       throw new MalformedDataException("entry of kind=" + entry.getKind() + " is no history");
     }
@@ -167,6 +167,9 @@ public record RecordedWrite(
    * apart the writes that a rolled-back site has given the same dot.
    */
   public String getId() {
+    if (isCopy()) {
+      return CopiedWrite.getRowId(this);
+    }
     HexFormat hex = HexFormat.of();
     return hex.toHexDigits(~sequences.getSum() & ORDER_MASK, ORDER_DIGIT_COUNT)
         + hex.toHexDigits(actor)
@@ -179,6 +182,11 @@ public record RecordedWrite(
    */
   static String removeOrder(String id) {
     return id.substring(ORDER_DIGIT_COUNT);
+  }
+
+  /** Returns whether {@link #effect} holds a {@link CopiedWrite}. */
+  public boolean isCopy() {
+    return sequences.size() == 0;
   }
 
   public long getExpiryMillis() {
@@ -198,7 +206,7 @@ public record RecordedWrite(
 
   /** Returns false if this entry shows that its format version is 5 or later. */
   public boolean mayBeVersion4() {
-    return decodeEffect().details() == null;
+    return !isCopy() && decodeEffect().details() == null;
   }
 
   /** Returns this write as one of no job, which every revert treats as another writer's edit. */
@@ -226,7 +234,7 @@ public record RecordedWrite(
 
   /** Throws {@link MalformedDataException} if a read could not show the write. */
   public void checkEffect() {
-    decodeEffect().listChanges();
+    (isCopy() ? CopiedWrite.fromRow(this).write() : this).decodeEffect().listChanges();
   }
 
   boolean isEffectOmitted() {
@@ -239,16 +247,16 @@ public record RecordedWrite(
 
   /** See {@link WriteEffect#fromBytes}. */
   WriteEffect decodeEffect(int maxEntryCount) {
-    return isEffectOmitted()
+    return isEffectOmitted() || isCopy()
         ? new WriteEffect(List.of(), List.of(), List.of(EntryKey.ROOT_PATH), null)
         : WriteEffect.fromBytes(effect, sequences, maxEntryCount);
   }
 
-  HistoryEntry toEntry(List<FieldChange> changes, List<String> siteNames) {
+  HistoryEntry toEntry(List<FieldChange> changes, String siteName) {
     return new HistoryEntry(
         getId(),
         timeMillis,
-        Actor.getSiteName(siteNames, actor),
+        siteName,
         author.token(),
         author.user(),
         author.job(),

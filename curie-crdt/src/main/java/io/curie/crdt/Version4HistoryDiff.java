@@ -32,7 +32,7 @@ public final class Version4HistoryDiff {
     Dot dot =
         !parentRow.isEmpty() && RecordedWrite.getDot(parentRow).isCoveredBy(parentSequences)
             ? RecordedWrite.getDot(parentRow)
-            : findDot(RecordedWrite.decode(entry), parentSequences);
+            : findDot(RecordedWrite.decodeEntry(entry), parentSequences);
     return RecordDiff.create(
         List.of(entry.withStamp(new Stamp(dot, 0))),
         VersionVector.EMPTY.including(dot),

@@ -474,14 +474,15 @@ final class CounterPropertyTest {
         return;
       }
       RecordContent content = site.record.toContent();
-      for (var steps : List.of(content.toEditSteps(), WriteReplay.listSteps(site.record))) {
-        var copy = new Replica(0);
-        steps.forEach(
-            edits ->
-                copy.write(
-                    new Mutation.Edit(edits, false, Requirement.NONE, Protection.VALUES), null));
-        assertThat(listValues(copy)).isEqualTo(listValues(site));
-      }
+      var copy = new Replica(0);
+      content
+          .toEditSteps()
+          .forEach(
+              edits ->
+                  copy.write(
+                      new Mutation.Edit(edits, false, Requirement.NONE, Protection.VALUES), null));
+      assertThat(listValues(copy)).isEqualTo(listValues(site));
+      assertThat(listValues(EventTimeTest.copyBySteps(site))).isEqualTo(listValues(site));
     }
 
     private TypedValue computeValue(Operation write, List<Operation> live, Replica site) {

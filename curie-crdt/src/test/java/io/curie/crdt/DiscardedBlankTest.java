@@ -3,7 +3,7 @@ package io.curie.crdt;
 import static io.curie.crdt.EventTimeTest.LAB;
 import static io.curie.crdt.EventTimeTest.assertReadsAgree;
 import static io.curie.crdt.EventTimeTest.copyByImport;
-import static io.curie.crdt.EventTimeTest.copyByReplay;
+import static io.curie.crdt.EventTimeTest.copyBySteps;
 import static io.curie.crdt.EventTimeTest.getTime;
 import static io.curie.crdt.EventTimeTest.send;
 import static io.curie.protocol.Update.builder;
@@ -103,7 +103,7 @@ final class DiscardedBlankTest {
       assertReadsAgree(site, LAB);
     }
     assertThat(copyByImport(observer).readFields()).isEqualTo(observer.readFields());
-    assertThat(copyByReplay(observer).readFields()).isEqualTo(observer.readFields());
+    assertThat(copyBySteps(observer).readFields()).isEqualTo(observer.readFields());
   }
 
   @ParameterizedTest

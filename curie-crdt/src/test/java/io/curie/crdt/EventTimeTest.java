@@ -10,7 +10,6 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordImport;
-import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -108,7 +107,7 @@ final class EventTimeTest {
       }
     }
     assertThat(copyByImport(sites[0]).readFields()).isEqualTo(sites[0].readFields());
-    assertThat(copyByReplay(sites[0]).readFields()).isEqualTo(sites[0].readFields());
+    assertThat(copyBySteps(sites[0]).readFields()).isEqualTo(sites[0].readFields());
   }
 
   private static Message createMessage(Source source, String path, int day, Random random) {
@@ -647,13 +646,14 @@ final class EventTimeTest {
   void replayOfALargeRecordDisplaysItsRetraction() {
     createRetractedConflict();
 
-    assertThat(copyByReplay(siteA).readFields()).isEqualTo(siteA.readFields());
+    assertThat(copyBySteps(siteA).readFields()).isEqualTo(siteA.readFields());
   }
 
-  static Replica copyByReplay(Replica source) {
+  static Replica copyBySteps(Replica source) {
     var copy = new Replica(2);
-    for (var edits : WriteReplay.listSteps(source.record)) {
-      copy.write(new Mutation.Edit(edits, false, Requirement.NONE, Protection.RESTORE), null);
+    for (Mutation.Copy part : CopySteps.listParts(source.record)) {
+      var firstDot = new Dot(copy.actor, copy.sequences.get(copy.actor) + 1);
+      copy.record.evaluateAll(part, null, firstDot, 10, 0, copy.sequences).forEach(copy::receive);
     }
     return copy;
   }

@@ -4,7 +4,7 @@ import static io.curie.crdt.EventTimeTest.LAB;
 import static io.curie.crdt.EventTimeTest.RESULT;
 import static io.curie.crdt.EventTimeTest.assertReadsAgree;
 import static io.curie.crdt.EventTimeTest.copyByImport;
-import static io.curie.crdt.EventTimeTest.copyByReplay;
+import static io.curie.crdt.EventTimeTest.copyBySteps;
 import static io.curie.crdt.EventTimeTest.getTime;
 import static io.curie.crdt.EventTimeTest.send;
 import static io.curie.protocol.Update.builder;
@@ -62,7 +62,7 @@ final class RetractedCounterTest {
     assertThat(LiveValuesModel.listTokens(site))
         .containsAll(LiveValuesModel.listTokens(Value.of(sum)));
     assertReadsAgree(site, LAB);
-    for (Replica copy : List.of(copyByImport(site), copyByReplay(site))) {
+    for (Replica copy : List.of(copyByImport(site), copyBySteps(site))) {
       assertThat(copy.readFields()).isEqualTo(site.readFields());
       assertThat(LiveValuesModel.listTokens(copy)).isEqualTo(LiveValuesModel.listTokens(site));
     }
@@ -270,7 +270,7 @@ final class RetractedCounterTest {
         assertThat(readValue(site.replica, path)).as("%s", mutation).isEqualTo(expected);
         assertThat(site.revert(job).isChanged()).isFalse();
         assertReadsAgree(site.replica, LAB);
-        assertThat(copyByReplay(site.replica).readFields()).isEqualTo(site.replica.readFields());
+        assertThat(copyBySteps(site.replica).readFields()).isEqualTo(site.replica.readFields());
       }
     }
     if (site.hasWriteOf("first") && foreignLaterSum != 0) {

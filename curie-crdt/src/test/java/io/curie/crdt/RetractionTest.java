@@ -5,7 +5,7 @@ import static io.curie.crdt.EventTimeTest.REPORT;
 import static io.curie.crdt.EventTimeTest.RESULT;
 import static io.curie.crdt.EventTimeTest.assertReadsAgree;
 import static io.curie.crdt.EventTimeTest.copyByImport;
-import static io.curie.crdt.EventTimeTest.copyByReplay;
+import static io.curie.crdt.EventTimeTest.copyBySteps;
 import static io.curie.crdt.EventTimeTest.createEdit;
 import static io.curie.crdt.EventTimeTest.getTime;
 import static io.curie.crdt.EventTimeTest.send;
@@ -74,7 +74,7 @@ final class RetractionTest {
     }
     assertReadsAgree(site, LAB);
     assertReadsAgree(site, RESULT);
-    for (Replica copy : List.of(copyByImport(site), copyByReplay(site))) {
+    for (Replica copy : List.of(copyByImport(site), copyBySteps(site))) {
       assertThat(copy.readFields()).as("%s", site.read()).isEqualTo(site.readFields());
       assertThat(LiveValuesModel.listTokens(copy)).isEqualTo(tokens);
     }
@@ -117,7 +117,7 @@ final class RetractionTest {
         .containsExactly(Value.from(members), Value.from(whole), Value.NULL);
     assertReadsAgree(siteA, LAB);
     assertThat(copyByImport(siteA).readFields()).isEqualTo(siteA.readFields());
-    assertThat(copyByReplay(siteA).readFields()).isEqualTo(siteA.readFields());
+    assertThat(copyBySteps(siteA).readFields()).isEqualTo(siteA.readFields());
     for (RecordBody.Candidate kept : candidates) {
       Replica site = keepValue(siteA, candidates, kept);
       assertThat(site.read().fields().get(LAB)).isEqualTo(kept.value());
@@ -199,7 +199,7 @@ final class RetractionTest {
     assertThat(candidates)
         .extracting(RecordBody.Candidate::value)
         .containsExactly(Value.of("negative"), Value.of("positive"));
-    for (Replica copy : List.of(copyByImport(siteA), copyByReplay(siteA))) {
+    for (Replica copy : List.of(copyByImport(siteA), copyBySteps(siteA))) {
       assertThat(copy.record.toContent()).isEqualTo(siteA.record.toContent());
     }
     siteA.save(builder().discard(RESULT, List.of(candidates.getFirst().id())), siteA.getContext());

@@ -39,6 +39,8 @@ import io.curie.shard.query.FeedWatcher;
 import io.curie.shard.query.IndexSelection;
 import io.curie.shard.query.QueryService;
 import io.curie.shard.query.SnapshotService;
+import io.curie.shard.record.CopyBatch;
+import io.curie.shard.record.CopyWriter;
 import io.curie.shard.record.GetService;
 import io.curie.shard.record.HistoryService;
 import io.curie.shard.record.JobRevert;
@@ -199,6 +201,17 @@ final class RequestDispatcher {
     var arguments = new AdminArguments(request.arguments());
     switch (operation.getService()) {
       case MAINTENANCE -> maintenance.execute(operation, arguments, request.payload(), origin);
+      case COPIES -> {
+        CopyBatch batch = CopyBatch.fromBytes(request.payload());
+        drops.withResolvedTable(
+            batch.table(),
+            origin.context(),
+            origin,
+            catalog ->
+                new CopyWriter(
+                        catalogs, catalog.getTable(batch.table()), batch, origin.context(), origin)
+                    .startWrites());
+      }
       case CREDENTIALS ->
           createCredentialService(definitions).execute(operation, arguments, origin);
       case VERIFICATION ->

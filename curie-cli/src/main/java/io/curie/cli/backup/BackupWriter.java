@@ -355,7 +355,10 @@ public record BackupWriter(
         salvage == null
             ? source.path("closed_actors").valueStream().map(JsonNode::asInt).toList()
             : null,
-        salvage == null ? source.path("terms").textValue() : null);
+        salvage == null ? source.path("terms").textValue() : null,
+        source.has("site_names")
+            ? source.path("site_names").valueStream().map(JsonNode::asText).toList()
+            : null);
   }
 
   /** Returns the latest backup, or null if it cannot be a parent. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param closedActors the incarnations that the site had retired; null like {@code actor}
  * @param terms the coordinator terms of the epochs, which identify their branch; null like {@code
  *     actor}
+ * @param siteNames those of all sites, by index; null in a salvage, and before format version 6
  * @param files one per partition, except those that a salvage could not read
  */
 public record Manifest(
@@ -42,7 +43,8 @@ public record Manifest(
     List<PartitionFile> files,
     @Nullable Integer actor,
     @Nullable List<Integer> closedActors,
-    @Nullable String terms) {
+    @Nullable String terms,
+    @Nullable List<String> siteNames) {
   /** Version 1 has the same fields, but its readers would misread the records. */
   static final int FORMAT_VERSION = FormatVersion.CURRENT;
 
@@ -138,7 +140,8 @@ public record Manifest(
         files,
         actor,
         closedActors,
-        terms);
+        terms,
+        siteNames);
   }
 
   /** Returns this backup as a salvage of {@code siteActor}, all of whose writes are committed. */
@@ -155,7 +158,8 @@ public record Manifest(
         files,
         actor,
         closedActors,
-        terms);
+        terms,
+        siteNames);
   }
 
   /** Returns the incarnations of which the backup has writes. */
@@ -165,6 +169,18 @@ public record Manifest(
         .flatMap(vector -> IntStream.range(0, vector.size()).mapToObj(vector::getActor))
         .map(Actor::getOriginalActor)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns {@link #siteNames}, or as many as an earlier format tells. */
+  List<String> listSiteNames() {
+    if (siteNames != null) {
+      return siteNames;
+    }
+    Integer ownActor = salvage == null ? actor : Integer.valueOf(salvage.actor());
+    int ownSite = ownActor == null ? -1 : Actor.getSite(ownActor);
+    return IntStream.rangeClosed(0, ownSite)
+        .mapToObj(index -> index == ownSite ? site : "#" + index)
+        .toList();
   }
 
   List<Integer> listClosedActors() {

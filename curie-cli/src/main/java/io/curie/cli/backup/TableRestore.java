@@ -6,16 +6,22 @@ import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
-import io.curie.cli.transfer.ContentWriter;
-import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.Responses;
-import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
+import io.curie.crdt.CopiedWrite;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RevertPlanner;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
-import io.curie.protocol.RecordContent;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.records.HistoryRows;
 import io.curie.records.KeyedRecord;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.record.CopyBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,42 +38,48 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies records from a backup into another table, as new writes that keep their types and
- * conflicts. It skips the keys that are erased now in that table or in one that it had copied, and
- * is safe to repeat.
+ * Copies a table of a backup into another table, with its conflicts, event times, erasures and
+ * history. It skips the keys that are erased now in that table or in one that it had copied, and is
+ * safe to repeat.
  */
 public final class TableRestore {
 
-  private static final int BATCH_RECORD_COUNT = 256;
-  private static final int BATCH_BYTES = 2 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
 
-  /** What happened to the records. */
-  public record Counts(long copiedCount, long erasedCount, long rejectedCount) {
+  /** What happened to the records, and to the entries of their history. */
+  public record Counts(
+      long copiedCount,
+      long erasedCount,
+      long rejectedCount,
+      long entryCount,
+      long rejectedEntryCount) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
+
     private Counts add(Counts other) {
       return new Counts(
           copiedCount + other.copiedCount,
           erasedCount + other.erasedCount,
-          rejectedCount + other.rejectedCount);
+          rejectedCount + other.rejectedCount,
+          entryCount + other.entryCount,
+          rejectedEntryCount + other.rejectedEntryCount);
     }
   }
 
   private final ApiClient site;
   private final CurieClient client;
   private final BackupDirectory directory;
-  private final AtomicReference<Counts> counts = new AtomicReference<>(new Counts(0, 0, 0));
+  private final AtomicReference<Counts> counts = new AtomicReference<>(Counts.NONE);
   private final Consumer<String> remarks;
   private final Set<String> printedErrors = new HashSet<>();
   private volatile boolean isTableDeclared;
+  private volatile boolean keepsErasures;
 
-  /** Whether the target has {@link #fieldTypes} already, and no record has been rejected yet. */
-  private volatile boolean keepsFieldTypes;
+  private final long startMillis = System.currentTimeMillis();
 
-  /** The option that the copy gets. It is null to keep the existing or default one. */
-  private volatile @Nullable Boolean requiresContext;
+  /** The definitions in the backup and in the site before the copy, if there are any. */
+  private volatile Catalog.@Nullable Table source;
 
-  /** Likewise, by field. */
-  private volatile @Nullable Map<String, String> fieldTypes;
+  private volatile @Nullable JsonNode target;
 
   /** The source table, and the tables whose records it had copied at the time of the backup. */
   private final Set<String> origins = new ConcurrentSkipListSet<>();
@@ -89,35 +101,37 @@ public final class TableRestore {
     this.directory = directory;
   }
 
+  /** Makes the copy erase every key that it skips, although that outlasts a drop of its table. */
+  public void keepErasures() {
+    keepsErasures = true;
+  }
+
   /** Copies {@code sourceTable} to {@code targetTable}. */
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
-    var writer = new ContentWriter(client, targetTable, WritePolicy.DEFAULT, /* isDryRun= */ false);
     Catalog catalog = BackupCatalog.readCatalog(directory, manifest);
     // A salvage may lack the definition.
-    Catalog.Table source = catalog.findTable(sourceTable);
+    source = catalog.findTable(sourceTable);
     backupId = source == null ? null : manifest.id();
     origins.add(sourceTable);
     origins.addAll(catalog.listOrigins(sourceTable));
-    JsonNode target = findTable(targetTable);
+    target = findTable(targetTable);
     if (target != null) {
       checkTarget(manifest, sourceTable, targetTable);
     }
-    if (source != null) {
-      selectOptions(source, target);
-    }
+    var uploader = new CopyUploader(site, client, targetTable, hasOtherFieldTypes());
     directory.forEachPartition(
         manifest,
         reader ->
-            forEachBatch(
-                reader,
-                sourceTable,
-                batch -> {
-                  writeBatch(batch, targetTable, writer);
-                  confirmMark(batch, sourceTable, targetTable);
-                }));
+            new SourceRows(reader, sourceTable, source, startMillis)
+                .forEachBatch(
+                    batch -> {
+                      declareTable(targetTable);
+                      Set<String> skippedKeys =
+                          writeBatch(batch, uploader, manifest, reader.getSequences());
+                      confirmMark(batch, skippedKeys, sourceTable, targetTable);
+                    }));
     if (isTableDeclared) {
-      declareTable(targetTable, /* isComplete= */ true);
       markCopy(targetTable, /* isRunning= */ false);
     }
     return Objects.requireNonNull(counts.get());
@@ -136,7 +150,8 @@ public final class TableRestore {
    * Follows the write of {@code batch}. Another run may have ended the mark since its check for
    * erasures, or a drop may have given the target's name to another table.
    */
-  private void confirmMark(List<KeyedRecord> batch, String sourceTable, String targetTable)
+  private void confirmMark(
+      List<KeyedRecord> batch, Set<String> skippedKeys, String sourceTable, String targetTable)
       throws IOException {
     boolean isReplaced = false;
     try {
@@ -157,12 +172,22 @@ public final class TableRestore {
           "NEW_TABLE %s was dropped and created again during the copy, and may have received some records"
               .formatted(targetTable));
     }
-    List<String> erasedKeys = List.copyOf(findErasedKeys(batch));
-    List<@Nullable RecordData> copies =
-        erasedKeys.isEmpty() ? List.of() : Responses.fetchRecords(client, targetTable, erasedKeys);
-    for (int index = 0; index < copies.size(); index++) {
-      if (copies.get(index) != null) {
-        site.send(ApiRequest.eraseRecord(targetTable, erasedKeys.get(index)));
+    eraseKeys(targetTable, Sets.difference(findErasedKeys(batch), skippedKeys));
+  }
+
+  private void eraseKeys(String table, Set<String> keys) throws IOException {
+    if (keys.isEmpty()) {
+      return;
+    }
+    List<Request.RecordWrite> erasures =
+        keys.stream()
+            .<Request.RecordWrite>map(key -> new Request.EraseRecord(table, key, null))
+            .toList();
+    Response response = client.execute(new Request.Bulk(table, erasures, null, false));
+    for (Response result :
+        response instanceof Response.BulkResults bulk ? bulk.results() : List.of(response)) {
+      if (result instanceof Response.Failure failure) {
+        throw Responses.toException(failure);
       }
     }
   }
@@ -187,31 +212,47 @@ public final class TableRestore {
         .orElse(null);
   }
 
-  /** Selects the options of {@code source} that replace none of an existing {@code target}. */
-  private void selectOptions(Catalog.Table source, @Nullable JsonNode target) {
-    Map<String, String> sourceTypes = new LinkedHashMap<>();
-    source
-        .fieldTypes()
-        .forEach((field, type) -> sourceTypes.put(field.toString(), type.getWireName()));
-    boolean hasOtherTypes =
-        target != null
-            && !target.path("field_types").isEmpty()
-            && !target.path("field_types").equals(Json.toTree(sourceTypes));
-    requiresContext = target == null ? source.requiresContext() : null;
-    fieldTypes = hasOtherTypes ? null : sourceTypes;
-    keepsFieldTypes = !hasOtherTypes && target != null && !target.path("field_types").isEmpty();
+  private Map<String, String> getSourceFieldTypes() {
+    Map<String, String> types = new LinkedHashMap<>();
+    Catalog.Table definition = source;
+    if (definition != null) {
+      definition
+          .fieldTypes()
+          .forEach((field, type) -> types.put(field.toString(), type.getWireName()));
+    }
+    return types;
   }
 
-  /**
-   * Gives {@code targetTable} the selected options. It gets the field types only once it {@code
-   * isComplete}, because the source may hold values of other types.
-   */
-  private void declareTable(String targetTable, boolean isComplete) throws IOException {
-    site.send(
-        ApiRequest.createTable(targetTable, requiresContext)
-            .withParameter(
-                "field_types",
-                isComplete || keepsFieldTypes || fieldTypes == null ? fieldTypes : Map.of()));
+  private boolean hasOtherFieldTypes() {
+    JsonNode existing = target;
+    return existing != null
+        && !existing.path("field_types").isEmpty()
+        && !existing.path("field_types").equals(Json.toTree(getSourceFieldTypes()));
+  }
+
+  /** Gives {@code targetTable} those options of the source that replace none of its own. */
+  private synchronized void declareTable(String targetTable) throws IOException {
+    if (isTableDeclared) {
+      return;
+    }
+    Catalog.Table definition = source;
+    JsonNode existing = target;
+    if (definition == null) {
+      site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
+    } else {
+      site.send(
+          ApiRequest.createTable(
+                  targetTable, existing == null ? definition.requiresContext() : null)
+              .withParameter("field_types", hasOtherFieldTypes() ? null : getSourceFieldTypes())
+              .withParameter(
+                  "history_days",
+                  definition.historyDays() == 0
+                          || (existing != null && existing.path("history_days").asInt() > 0)
+                      ? null
+                      : definition.historyDays()));
+    }
+    markCopy(targetTable, /* isRunning= */ true);
+    isTableDeclared = true;
   }
 
   /**
@@ -230,10 +271,8 @@ public final class TableRestore {
       directory.forEachPartition(
           manifest,
           reader ->
-              forEachBatch(
-                  reader,
-                  sourceTable,
-                  batch -> foreignCount.add(-countCopies(batch, targetTable))));
+              new SourceRows(reader, sourceTable, /* definition= */ null, startMillis)
+                  .forEachBatch(batch -> foreignCount.add(-countCopies(batch, targetTable))));
     }
     if (foreignCount.sum() > 0) {
       throw new IOException(
@@ -248,9 +287,8 @@ public final class TableRestore {
     long copyCount = 0;
     for (int index = 0; index < batch.size(); index++) {
       RecordData copy = copies.get(index);
-      if (copy != null
-          && LargeRecordCopy.isPartOf(
-              copy.decodeContent(), batch.get(index).record().toContent())) {
+      CrdtRecord record = batch.get(index).record();
+      if (copy != null && record.isPresent() && CopyUploader.isCopy(copy.decodeContent(), record)) {
         copyCount++;
       }
     }
@@ -258,98 +296,94 @@ public final class TableRestore {
   }
 
   private static List<String> listKeys(List<KeyedRecord> batch) {
-    return batch.stream().map(keyed -> keyed.key().getKey()).toList();
+    return batch.stream().map(TableRestore::getKey).toList();
   }
 
-  @FunctionalInterface
-  private interface BatchTask {
-    void run(List<KeyedRecord> batch) throws IOException;
+  /** Returns the key of a record, or of the record of a history row. */
+  private static String getKey(KeyedRecord row) {
+    return HistoryRows.getRecordKey(row.key()).getKey();
   }
 
-  private static void forEachBatch(PartitionReader reader, String sourceTable, BatchTask task)
+  /** Returns the keys that it has skipped as erased. */
+  private Set<String> writeBatch(
+      List<KeyedRecord> batch, CopyUploader uploader, Manifest manifest, VersionVector sequences)
       throws IOException {
-    List<KeyedRecord> batch = new ArrayList<>();
-
-    long batchBytes = 0;
-    for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-      if (!next.record().isPresent() || !next.key().getTable().equals(sourceTable)) {
-        continue;
-      }
-      if (batch.size() == BATCH_RECORD_COUNT || batchBytes >= BATCH_BYTES) {
-        task.run(batch);
-        batch.clear();
-        batchBytes = 0;
-      }
-      batch.add(next);
-      batchBytes += next.record().getSizeBytes();
-    }
-    if (!batch.isEmpty()) {
-      task.run(batch);
-    }
-  }
-
-  private void writeBatch(List<KeyedRecord> batch, String targetTable, ContentWriter writer)
-      throws IOException {
-
-    if (!isTableDeclared) {
-      declareTable(targetTable, /* isComplete= */ false);
-      markCopy(targetTable, /* isRunning= */ true);
-      isTableDeclared = true;
-    }
-    boolean hadFieldTypes = keepsFieldTypes;
     Set<String> erasedKeys = findErasedKeys(batch);
-    List<KeyedContent> contents = new ArrayList<>();
-    List<ContentWriter.Outcome> outcomes = new ArrayList<>();
-    List<String> outcomeKeys = new ArrayList<>();
-    long skippedCount = erasedKeys.size();
-    for (KeyedRecord keyed : batch) {
-      String key = keyed.key().getKey();
-      if (erasedKeys.contains(key)) {
-        continue;
-      }
-      RecordContent content = keyed.record().toContent();
-      if (LargeRecordCopy.isNeeded(keyed.record(), content)) {
-        RecordData stored = Responses.fetchRecords(client, targetTable, List.of(key)).getFirst();
-        outcomeKeys.add(key);
-        outcomes.add(
-            new LargeRecordCopy(client, targetTable).copyRecord(key, keyed.record(), stored));
+    List<KeyedRecord> records = new ArrayList<>();
+    List<CopyBatch.Write> entries = new ArrayList<>();
+    Set<String> ownErasures = new HashSet<>();
+    long erasedCount = 0;
+    for (KeyedRecord row : batch) {
+      String key = getKey(row);
+      if (HistoryRows.isRowKey(row.key())) {
+        var stored = RevertPlanner.StoredWrite.fromRow(row.record());
+        addEntry(entries, key, CopiedWrite.copyRow(stored, manifest.listSiteNames()));
+      } else if (row.record().isErased() || erasedKeys.contains(key)) {
+        erasedKeys.add(key);
+        erasedCount++;
+        if (row.record().isErased() && row.key().getTable().equals(uploader.table())) {
+          ownErasures.add(key);
+        }
       } else {
-        contents.add(new KeyedContent(key, content));
+        records.add(row);
       }
     }
-    outcomes.addAll(writer.write(contents, /* uncertainKeys= */ Set.of()));
-    contents.forEach(content -> outcomeKeys.add(content.key()));
-    boolean hasRejection =
-        outcomes.stream().anyMatch(outcome -> outcome.status() == ContentWriter.Status.REJECTED);
-    if (hasRejection && hadFieldTypes) {
-      clearFieldTypes(targetTable);
-      writeBatch(batch, targetTable, writer);
-      return;
-    }
-    // A copy refuses a record that was erased in both tables since the first check.
-    Set<String> lateKeys = hasRejection ? findErasedKeys(batch) : Set.of();
+    entries.removeIf(entry -> erasedKeys.contains(entry.key()));
+    eraseKeys(uploader.table(), keepsErasures ? erasedKeys : ownErasures);
+
     long copiedCount = 0;
     long rejectedCount = 0;
-    for (int index = 0; index < outcomes.size(); index++) {
-      if (outcomes.get(index).status() != ContentWriter.Status.REJECTED) {
+    Catalog.Table definition = source;
+    int retentionDays =
+        definition == null || manifest.holdsEstimates() ? 0 : definition.maxHistoryDays();
+    List<Response.@Nullable Failure> failures = uploader.copyRecords(records);
+    // A copy refuses a record that was erased in both tables since the first check.
+    Set<String> lateKeys =
+        failures.stream().allMatch(Objects::isNull) ? Set.of() : findErasedKeys(batch);
+    for (int index = 0; index < records.size(); index++) {
+      KeyedRecord record = records.get(index);
+      Response.Failure failure = failures.get(index);
+      if (failure == null) {
         copiedCount++;
-      } else if (lateKeys.contains(outcomeKeys.get(index))) {
-        skippedCount++;
+        if (retentionDays > 0) {
+          addEntry(
+              entries,
+              getKey(record),
+              CopiedWrite.createBoundary(record.record(), sequences, startMillis, retentionDays));
+        }
+      } else if (lateKeys.contains(getKey(record))) {
+        erasedCount++;
       } else {
         rejectedCount++;
-        printError(outcomes.get(index).error());
+        printError(failure.message());
       }
     }
-    counts.accumulateAndGet(new Counts(copiedCount, skippedCount, rejectedCount), Counts::add);
+    counts.accumulateAndGet(new Counts(copiedCount, erasedCount, rejectedCount, 0, 0), Counts::add);
+    writeEntries(entries, uploader);
+    return erasedKeys;
   }
 
-  private synchronized void clearFieldTypes(String targetTable) throws IOException {
-    if (keepsFieldTypes) {
-      site.send(
-          ApiRequest.createTable(targetTable, /* requireContext= */ null)
-              .withParameter("field_types", Map.of()));
-      keepsFieldTypes = false;
+  private static void addEntry(List<CopyBatch.Write> entries, String key, CopiedWrite entry) {
+    entries.add(new CopyBatch.Write(key, new Mutation.CopyHistory(entry)));
+  }
+
+  private void writeEntries(List<CopyBatch.Write> entries, CopyUploader uploader)
+      throws IOException {
+    List<Response.@Nullable Failure> failures = uploader.sendWrites(entries);
+    long entryCount = 0;
+    long rejectedCount = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      Response.Failure failure = failures.get(index);
+      boolean isBoundary =
+          ((Mutation.CopyHistory) entries.get(index).mutation()).entry().isBoundary();
+      if (failure == null) {
+        entryCount += isBoundary ? 0 : 1;
+      } else if (failure.code() != ErrorCode.ERASED) {
+        rejectedCount++;
+        printError(failure.message());
+      }
     }
+    counts.accumulateAndGet(new Counts(0, 0, 0, entryCount, rejectedCount), Counts::add);
   }
 
   private synchronized void printError(String error) {
@@ -359,7 +393,7 @@ public final class TableRestore {
   }
 
   private Set<String> findErasedKeys(List<KeyedRecord> batch) throws IOException {
-    List<String> keys = listKeys(batch);
+    List<String> keys = listKeys(batch).stream().distinct().toList();
     Set<String> erasedKeys = new HashSet<>();
     for (String origin : Sets.union(origins, assumedOrigins)) {
       site.send(

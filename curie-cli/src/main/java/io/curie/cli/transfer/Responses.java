@@ -120,7 +120,7 @@ public final class Responses {
     return response instanceof Response.Failure failure && failure.code() == ErrorCode.TOO_LARGE;
   }
 
-  static ApiException toException(Response.Failure failure) {
+  public static ApiException toException(Response.Failure failure) {
     return new ApiException(
         failure.code().getHttpStatus(), failure.code().getWireName(), failure.message());
   }

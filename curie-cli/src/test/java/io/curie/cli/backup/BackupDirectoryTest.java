@@ -72,6 +72,7 @@ final class BackupDirectoryTest {
             List.of(),
             null,
             null,
+            null,
             null));
     return id;
   }

@@ -15,6 +15,7 @@ import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -167,30 +168,35 @@ final class BackupOperations {
       return describeWait();
     }
     ClusterConfig cluster = environment.cluster();
-    return Map.of(
-        "state",
-        "pinned",
-        "id",
-        pin.catchUpId(),
-        "vector",
-        AdminArguments.encode(pin.vector()::encode),
-        "is_rolled_back",
-        state.isRolledBack(),
-        "site",
-        cluster.sites().get(environment.address().site()).name(),
-        "cluster",
-        cluster.getFingerprint(),
-        "actor",
-        state.getEpoch().actor(),
-        "closed_actors",
-        state.getEpoch().closedActors().stream()
-            .filter(actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
-            .toList(),
-        "terms",
-        AdminArguments.encode(
-            writer -> CoordinatorTermHistoryCodec.encode(state.getTerms(), writer)),
-        "partition_count",
-        cluster.partitionCount());
+    Map<String, Object> result =
+        new HashMap<>(
+            Map.of(
+                "state",
+                "pinned",
+                "id",
+                pin.catchUpId(),
+                "vector",
+                AdminArguments.encode(pin.vector()::encode),
+                "is_rolled_back",
+                state.isRolledBack(),
+                "site",
+                cluster.sites().get(environment.address().site()).name(),
+                "cluster",
+                cluster.getFingerprint(),
+                "actor",
+                state.getEpoch().actor(),
+                "closed_actors",
+                state.getEpoch().closedActors().stream()
+                    .filter(
+                        actor -> pin.vector().get(actor) == state.getEpoch().vector().get(actor))
+                    .toList(),
+                "terms",
+                AdminArguments.encode(
+                    writer -> CoordinatorTermHistoryCodec.encode(state.getTerms(), writer)),
+                "partition_count",
+                cluster.partitionCount()));
+    result.put("site_names", cluster.sites().stream().map(site -> site.name()).toList());
+    return result;
   }
 
   private Map<String, ?> releasePin(long requestId) {

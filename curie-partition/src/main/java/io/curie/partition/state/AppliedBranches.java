@@ -109,7 +109,7 @@ final class AppliedBranches {
       case Mutation.Edit edit -> edit.rules() == Mutation.Rules.VERSION_2;
       case Mutation.Delete delete -> delete.rules() == Mutation.Rules.VERSION_2;
       case Mutation.Import _, Mutation.Restricted _, Mutation.Timed _ -> false;
-      case Mutation.Recorded _, Mutation.Revert _ -> false;
+      case Mutation.Recorded _, Mutation.Revert _, Mutation.Copy _, Mutation.CopyHistory _ -> false;
       case Mutation.Erase _, Mutation.Refuse _ -> true;
     };
   }

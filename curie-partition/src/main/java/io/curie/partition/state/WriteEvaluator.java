@@ -50,6 +50,7 @@ record WriteEvaluator(Dot dot, long restartSequence, VersionVector sequences) {
       case Mutation.Timed timed -> readsSequences(timed.edit());
       case Mutation.Restricted restricted -> readsSequences(restricted.mutation());
       case Mutation.Delete _, Mutation.Erase _, Mutation.Refuse _ -> false;
+      case Mutation.Copy _, Mutation.CopyHistory _ -> false;
       case Mutation.Recorded _, Mutation.Import _, Mutation.Revert _ -> true;
     };
   }

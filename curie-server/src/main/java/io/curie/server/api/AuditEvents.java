@@ -101,7 +101,7 @@ final class AuditEvents {
       return List.of();
     }
     return switch (admin.findOperation()) {
-      case BACKUP_WRITE, BACKUP_WRITE_PART, BACKUP_LIST_CHANGES ->
+      case BACKUP_WRITE, BACKUP_WRITE_PART, BACKUP_WRITE_COPIES, BACKUP_LIST_CHANGES ->
           new AdminArguments(result).decode("keys", reader -> reader.readList(RecordKey::decode));
       case null, default -> List.of();
     };
@@ -122,7 +122,7 @@ final class AuditEvents {
               operation == AdminOperation.SALVAGE_IDENTIFY
                   || operation == AdminOperation.SALVAGE_STOP
                   || operation == AdminOperation.SALVAGE_READ;
-          case TABLE_DROPS -> false;
+          case COPIES, TABLE_DROPS -> false;
         };
   }
 

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 
 /** The gateway side of a read of a record's history. */
 public record HistoryService(EpochService epochs) {
-  static ReplicaRequest.HistoryScope createScope(Catalog.Table table, int partition) {
+  public static ReplicaRequest.HistoryScope createScope(Catalog.Table table, int partition) {
     return new ReplicaRequest.HistoryScope(
         table.maxHistoryDays(),
         table.formerActors(),

@@ -82,7 +82,9 @@ final class WriteGuard {
                     .getSiteClient()
                     .environment()
                     .isClusterAtLeast(FormatVersion.V6));
-    if (mutation instanceof Mutation.Erase) {
+    if (mutation instanceof Mutation.Erase
+        || mutation instanceof Mutation.Copy
+        || mutation instanceof Mutation.CopyHistory) {
       return restricted;
     }
     Author author = context.getAuthor();

@@ -9,18 +9,18 @@ import io.curie.shard.rpc.ReplicaRequest.HistoryScope;
  * Finds the writes to a dropped table in one record's history, from the newest write to the oldest;
  * see {@link io.curie.shard.catalog.FormerWrites}.
  */
-final class FormerWriteFilter {
+public final class FormerWriteFilter {
   private final HistoryScope scope;
 
   /** What the deletions from before {@link HistoryScope#recreationMillis} have observed. */
   private VersionVector foundSequences = VersionVector.EMPTY;
 
-  FormerWriteFilter(HistoryScope scope) {
+  public FormerWriteFilter(HistoryScope scope) {
     this.scope = scope;
   }
 
   /** Tests the next older write. */
-  boolean isFormer(StoredWrite stored) {
+  public boolean isFormer(StoredWrite stored) {
     RecordedWrite write = stored.write();
     // A delete and the drop can have the same time, but no record of the new table ends so early.
     // A site of version 4 has received no write of a later version, whatever its time.

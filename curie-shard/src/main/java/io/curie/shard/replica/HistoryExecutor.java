@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.curie.crdt.Actor;
+import io.curie.crdt.CopiedWrite;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.HistoryAccess;
@@ -191,15 +192,20 @@ public record HistoryExecutor(
               rows.commonSequences());
       var filter = new FormerWriteFilter(request.scope());
       List<HistoryEntry> entries = new ArrayList<>();
-      String lastId = "";
+      String lastId = request.after() == null ? "" : request.after().lastId();
+      String shownId = lastId;
+      access.continueAfter(lastId);
       for (int index = 0; index < rows.pageRowCount() && !access.isExhausted(); index++) {
         StoredWrite stored = writes.get(index);
         RecordedWrite write = stored.write();
-        lastId = write.getId();
+        String id = write.getId();
+        boolean isShown = isApplied(stored, rows.sequences()) && !filter.isFormer(stored);
         HistoryEntry entry =
-            isApplied(stored, rows.sequences()) && !filter.isFormer(stored)
+            isShown && !CopiedWrite.isSameEntry(id, shownId)
                 ? access.render(stored, siteNames)
                 : null;
+        shownId = isShown ? id : shownId;
+        lastId = id;
         if (entry != null && write.getExpiryMillis() > nowMillis) {
           entries.add(entry);
         }
@@ -351,6 +357,7 @@ public record HistoryExecutor(
             sequences,
             metadataKey -> RecordStore.read(reader, partition, metadataKey));
     Set<HistoryGap> unobservedRanges = new LinkedHashSet<>();
+    boolean hasCopiedWrite = false;
     long totalBytes = 0;
     RecordKey key = request.key();
     for (int count = 0; count < request.limit() && totalBytes < PAGE_BYTES; count++) {
@@ -371,6 +378,9 @@ public record HistoryExecutor(
             && cursor.next()) {
           CrdtRecord row = HistoryRows.decodeRow(cursor.getValue());
           var stored = StoredWrite.fromRow(row);
+          if (stored.write().isCopy()) {
+            break;
+          }
           sizeBytes += row.getSizeBytes();
           lastId = stored.write().getId();
           if (filter.isFormer(stored)) {
@@ -383,6 +393,7 @@ public record HistoryExecutor(
         }
       }
       totalBytes += sizeBytes;
+      hasCopiedWrite |= index.hasOlderWrite(reader, key, request.job(), CopiedWrite.ID_PREFIX);
       boolean isTruncated = writeCount == MAX_REVERT_WRITE_COUNT || sizeBytes >= MAX_REVERT_BYTES;
       // An expired entry stays stored for up to a day.
       hasExpiredWrite |=
@@ -412,24 +423,31 @@ public record HistoryExecutor(
                 .filter(range -> mayHaveBlockingEdit(range, record, history, request.job(), plan))
                 .toList();
         unobservedRanges.addAll(lostEdits);
-        results.add(
-            lostEdits.isEmpty()
-                ? plan
-                : RevertPlanner.fail(
-                    key.getKey(),
-                    ErrorCode.NOT_FOUND,
-                    "the record is not reverted: some history of %s is lost or dropped, and may have had a later edit of it"
-                        .formatted(String.join(", ", listSites(lostEdits.stream())))));
+        results.add(lostEdits.isEmpty() ? plan : failForLostEdits(key, lostEdits));
       }
     }
     var encoded = new ByteWriter().writeList(results, RevertPlannerResultCodec::encode);
-    String omission = describeOmission(hasExpiredWrite, losses, unobservedRanges);
+    String omission = describeOmission(hasCopiedWrite, hasExpiredWrite, losses, unobservedRanges);
     return new ReplicaReply.Reverts(results, key, omission, encoded.size());
+  }
+
+  private RevertPlanner.Result failForLostEdits(RecordKey key, List<HistoryGap> lostEdits) {
+    return RevertPlanner.fail(
+        key.getKey(),
+        ErrorCode.NOT_FOUND,
+        "the record is not reverted: some history of %s is lost or dropped, and may have had a later edit of it"
+            .formatted(String.join(", ", listSites(lostEdits.stream()))));
   }
 
   /** Returns why a revert may be incomplete, or null. */
   private @Nullable String describeOmission(
-      boolean hasExpiredWrite, LostRanges losses, Set<HistoryGap> unobservedRanges) {
+      boolean hasCopiedWrite,
+      boolean hasExpiredWrite,
+      LostRanges losses,
+      Set<HistoryGap> unobservedRanges) {
+    if (hasCopiedWrite) {
+      return "some of the job's writes were made in the table that this one was copied from";
+    }
     if (hasExpiredWrite) {
       return "the history of some of the job's writes has expired";
     }
