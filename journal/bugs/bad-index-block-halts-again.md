@@ -7,4 +7,4 @@
   A shard with a suspended replica builds none, since the build would read that replica's bad block. A salvage builds none either, and empties the marked indexes, because their blocks may be gone.
 - **Cost.** The node halts twice, and each start before the refill repeats the build. A block that is only unreadable at the second halt now counts as corrupt.
 - **What remains.** The headers and logs of the indexes share a table with the lists of conflicts and tombstones. Each start reads it, and no build restores those lists; that was not tried. A compaction that meets a bad block before any request names no table either.
-- **Tests.** `FatalErrorTest.damagedNodeKeepsRunningWithABadIndexBlock`. `damagedNodeStartsWithABadIndexHeader` shows the remainder. The salvage and the suspended build have no test.
+- **Tests.** `DamagedIndexTest.damagedNodeKeepsRunningWithABadIndexBlock`. `damagedNodeStartsWithABadIndexHeader` shows the remainder. The salvage and the suspended build have no test.

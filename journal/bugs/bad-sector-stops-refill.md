@@ -5,4 +5,4 @@
 - **Cause:** Only a corrupt block allowed a start on the own files, and the shard did not know that it had one.
 - **Fix:** [One rule](../damaged-files.md) for both markers. A damaged shard hands its leaderships to sound voters before it sends anything, has the weight 0, and runs neither purges nor the collection of value files.
 - **Cost:** The node exits once more. It still halts if a write, a request sent to it, or a compaction of RocksDB needs the bad block.
-- **Test:** `ShardOpenerTest.shardWithAnUnreadableBlockRunsDamagedUntilThePeersCanRefill`, `GroupHostTest.damagedLeaderLeavesARefillToTheSoundReplica`, `FatalErrorTest.damagedNodeKeepsTheMajorityAndExitsOnceItsPeersCanRefillIt`.
+- **Test:** `ShardOpenerTest.shardWithAnUnreadableBlockRunsDamagedUntilThePeersCanRefill`, `GroupHostTest.damagedLeaderLeavesARefillToTheSoundReplica`, `DamagedNodeRefillTest.damagedNodeKeepsTheMajorityAndExitsOnceItsPeersCanRefillIt`.

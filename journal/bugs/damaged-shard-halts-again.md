@@ -10,6 +10,6 @@
   Any other failed read halts the node as before, but the marker names the row's partition. The next start suspends that replica: it votes and stores a bounded log, and reads nothing. So a node halts at most once more for each partition with a bad block.
   A suspended replica causes no further halt that would lead to the store's replacement, so the node exits by itself once an undamaged voter covers it.
 - **What remains:** A block of the indexes' headers or of the metadata names no partition, and halts the node whenever it is read. One of [postings](bad-index-block-halts-again.md) no longer does. A suspended partition refuses writes once its share of the log is used. Both are [known issues](../../docs/known-issues.md#disks) with tests.
-- **Tests:** `FatalErrorTest.nodeThatHaltsAgainIsRefilledByItsOnlyPeer`, `nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer`, `damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock`, `damagedPeerServesThePartitionsThatHaltedTheNodeAgain`, `PeerCoverageTest.replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer`.
+- **Tests:** `DamagedNodeRefillTest.nodeThatHaltsAgainIsRefilledByItsOnlyPeer`, `nodeWhoseStoreDoesNotOpenIsRefilledByItsOnlyPeer`, `DamagedNodeMajorityTest.damagedNodeKeepsRunningIfItsOnlyPeerNeedsItsBadBlock`, `damagedPeerServesThePartitionsThatHaltedTheNodeAgain`, `PeerCoverageTest.replicaWithoutItsStateGivesItsEntriesAndItsVoteToTheOnlyPeer`.
 
 An independent tester found that a bad posting block still halted each start if a compaction read it first, because that error named no table. The engine now looks up the table of the file in RocksDB's message. `RocksErrorsTest.badBlockThatACompactionFindsNamesItsTable` failed without that.

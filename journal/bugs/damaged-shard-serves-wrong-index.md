@@ -5,4 +5,4 @@
 - **Cause:** The marker of a halt did not tell an inconsistent index from a bad block.
 - **Fix:** A second marker makes the shard drop and build all its indexes. Queries use other replicas meanwhile.
 - **Cost:** Each start before the refill repeats that build.
-- **Test:** `FatalErrorTest.damagedNodeRebuildsAnInconsistentIndex`.
+- **Test:** `DamagedIndexTest.damagedNodeRebuildsAnInconsistentIndex`.
