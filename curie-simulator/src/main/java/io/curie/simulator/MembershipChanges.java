@@ -5,7 +5,9 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Adds and removes nodes as an operator would, repeating each operation until it succeeds. */
 final class MembershipChanges {
@@ -13,6 +15,7 @@ final class MembershipChanges {
 
   private final SimulatedCluster cluster;
   private final int[] pendingCounts;
+  private final Set<SimulatedNode> drainedNodes = new HashSet<>();
 
   MembershipChanges(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -30,6 +33,14 @@ final class MembershipChanges {
     return node;
   }
 
+  /** Ends the automatic drain of {@code node}, unless the node is being removed. */
+  void cancelEvacuation(SimulatedNode node) {
+    if (!drainedNodes.contains(node)) {
+      repeatOperation(
+          node.getSite(), "node.add", describeAddition(node.getSite(), node.getId()), () -> {});
+    }
+  }
+
   /** Returns the arguments of {@code node.add}. */
   static Map<String, Object> describeAddition(int site, int nodeId) {
     ClusterConfig.Node description = ClusterSettings.describeNode(site, nodeId);
@@ -42,6 +53,7 @@ final class MembershipChanges {
 
   /** Drains {@code node}, removes it from its site and decommissions it. */
   void removeNode(SimulatedNode node) {
+    drainedNodes.add(node);
     Map<String, Object> arguments = Map.of("id", node.getId());
     Runnable remove =
         () ->

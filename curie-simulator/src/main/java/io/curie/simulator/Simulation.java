@@ -45,6 +45,7 @@ final class Simulation {
   private @Nullable FeedConsumer movingFeed;
   private @Nullable RecordHistoryChecker recordHistory;
   private @Nullable RevertWorkload reverts;
+  private boolean hasEvacuation;
 
   /** Creates the simulation that {@code seed} determines, settings included. */
   Simulation(long seed) {
@@ -58,6 +59,7 @@ final class Simulation {
     if (seed % 4 == 2 || seed % 8 == 1 || Boolean.getBoolean("upgrade")) {
       scheduleUpgrade(new RandomSource(seed + 1));
     }
+    hasEvacuation = Boolean.getBoolean("evacuation") && cluster.getSettings().nodeCount() > 3;
     if (Boolean.getBoolean("reverts")) {
       var _ = enableReverts();
     }
@@ -115,6 +117,9 @@ final class Simulation {
   void run() {
     cluster.getEvents().setMaxEventCount(MAX_EVENT_COUNT);
     start();
+    if (hasEvacuation) {
+      new SlowNodePhase(cluster, membership).runUntilEvacuation();
+    }
     do {
       Duration duration = random.nextMillis(5000, 20_000);
       if (random.nextBoolean(OPERATION_PROBABILITY)) {
