@@ -130,6 +130,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [python-client](python-client.md) | A client in the standard library, without a permanent thread |
 | | [parallel-feed](parallel-feed.md) | Segments, retention, shared waits, and cursors that move between sites |
 | | [atomic-batches](atomic-batches.md) | Two-phase commit inside one epoch |
+| | [unproven-reverts](unproven-reverts.md) | A revert leaves what it cannot undo exactly |
 | | [record-history](record-history.md) | Where the history's rows live, and how a revert is planned |
 | | [snapshots](snapshots.md) | One copy-on-write frame per shard, set back to each partition's pin |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |

@@ -47,4 +47,6 @@ A counter that has had no event time still stores only the time of each site's l
 
 `RetractionPropertyTest` compares three sites with the model after each of 14 steps, for maps, sets, counters and nested counters. The steps are edits, assignments, `null`s, unsets and joins, with shuffled times, and with and without
 event times and contexts. It also checks projections, index terms, and that a site with the rules of version 5 converges with the others. The model has no forms, discards or reverts; scenarios cover those.
+An independent tester's random histories, which had forms, imports and discards, found no retracted value and no hidden write. They showed an older refusal: an edit without an event time got `type_mismatch`
+if the displayed `null` hid a value. The new rules accept it like a message.
 A wrong first step was to count the new discards as a user's choice among values, which kept reverts from restoring a counter.

@@ -16,3 +16,5 @@
 - **Cause, by the code:** `JobHistory.findUnobservedBranches` needs an entry that both the job and the other branch have removed. Here there is none, so the job counts as having observed both branches.
 - **Fix:** None was attempted after the two above, for lack of time. The rejoin could record which branch each site held, and rename the sequences of its history entries by that.
 - **Test:** `RolledBackRevertTest.revertOfAJobInADivergedSiteRestoresNoValueBesideAConcurrentEdit`, which is expected to fail.
+
+A revert now [refuses such a record](../unproven-reverts.md), and `findUnobservedBranches` is gone.

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -139,6 +138,43 @@ final class CounterHistory {
   /** Returns whether a foreign write blocks a reset of the job, or has chosen its increment. */
   boolean isKept() {
     return isKept;
+  }
+
+  /**
+   * Returns whether several jobs have written the counter, one of them by a form and one by a
+   * reset. The number of that form then depends on the order of their reverts, so none changes the
+   * counter.
+   */
+  boolean mixesJobsWithAForm() {
+    Set<Long> jobIds = new HashSet<>();
+    List<Entry> entries = new ArrayList<>(current);
+    boolean hasReset = false;
+    List<Step> jobSteps = history.listSteps(Role.JOB);
+    for (Change change : changes) {
+      // A rejoin leaves writes in the history that precede all of the job's.
+      if (change.step().role == Role.FOREIGN
+          && jobSteps.stream().allMatch(step -> step.hasObserved(change.step()))) {
+        continue;
+      }
+      RecordedWrite write = change.step().write;
+      entries.addAll(change.slot().before());
+      entries.addAll(change.slot().after());
+      if (write.author().job() != null) {
+        jobIds.add(JobBases.computeJobId(write.author().job()));
+        hasReset |=
+            write.operation() == Operation.REVERT
+                ? change.slot().listAdded().stream().anyMatch(Counters::isProperAssignment)
+                : !change.slot().isIncrement();
+      }
+    }
+    List<Long> formJobIds =
+        entries.stream()
+            .filter(Counters::hasTerms)
+            .map(entry -> BaseTerms.of(entry).jobId())
+            .filter(id -> id != 0)
+            .toList();
+    jobIds.addAll(formJobIds);
+    return hasReset && !formJobIds.isEmpty() && jobIds.size() > 1;
   }
 
   boolean hasUnblockedReset() {
@@ -539,11 +575,8 @@ final class CounterHistory {
     return Counters.replaceIncludedFloors(base, Entries.listDistinctKeys(floors), base.stamp());
   }
 
-  /**
-   * Returns the bases that the counter would have without the job's forms and resets, and without
-   * those that are {@code isOmitted}.
-   */
-  List<Entry> listForeignBases(List<Range> resetRanges, Predicate<Entry> isOmitted) {
+  /** Returns the bases that the counter would have without the job's forms and resets. */
+  List<Entry> listForeignBases(List<Range> resetRanges) {
     Map<EntryName, Entry> bases = new LinkedHashMap<>();
     Set<EntryName> discarded = new HashSet<>();
     Set<EntryName> reverted = new HashSet<>();
@@ -569,8 +602,7 @@ final class CounterHistory {
     unblockedResets.forEach(
         reset -> reset.listRemoved().forEach(entry -> discarded.remove(EntryName.of(entry))));
     List<Entry> stored = Entries.filter(current, Counters::isBase);
-    stored.removeIf(isOmitted);
-    bases.values().removeIf(isOmitted);
+
     stored.forEach(base -> bases.put(EntryName.of(base), base));
     bases.keySet().removeAll(reverted);
     for (Cancellation cancellation :

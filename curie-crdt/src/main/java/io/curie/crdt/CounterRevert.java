@@ -1,7 +1,6 @@
 package io.curie.crdt;
 
 import com.google.common.collect.Iterables;
-import io.curie.crdt.BaseTerms.Fallback;
 import io.curie.crdt.BaseTerms.SingleWrite;
 import io.curie.crdt.BaseTerms.Span;
 import io.curie.crdt.CounterHistory.Increment;
@@ -20,13 +19,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Computes one counter as it would be without a job, and its difference from the record. Two sites
@@ -35,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class CounterRevert {
   /** Bounds the size of a {@link Subtraction}, which outlasts its {@link Cancellation}. */
   private static final int MAX_PART_COUNT = 16;
-
-  private static final long NO_JOB_ID = -1;
 
   private final JobHistory history;
   private final CounterHistory counter;
@@ -55,6 +49,10 @@ final class CounterRevert {
     path = changes.getFirst().slot().getPath();
     current = stored;
     counter = new CounterHistory(history, job, changes, stored);
+    if (counter.mixesJobsWithAForm()) {
+      isKept = true;
+      return;
+    }
     isKept = counter.isKept();
     removals.addAll(Entries.filter(current, counter::isSingleWriteOfJob));
     List<Range> resetRanges = counter.listResetRanges();
@@ -289,15 +287,9 @@ final class CounterRevert {
     List<Subtraction> subtractions = listCancelledIncrements(concatenate(removed, current));
 
     List<Entry> present = Entries.filter(remaining, Counters::isProperAssignment);
-    List<Entry> replaced = Entries.filter(present, entry -> findOwnFallback(entry) != null);
-    present.removeAll(replaced);
-    removals.addAll(replaced);
     List<Entry> assignments = new ArrayList<>(present);
-    for (Entry entry : concatenate(replaced, Entries.filter(removed, Counters::isAssignment))) {
-      Fallback fallback = findOwnFallback(entry);
-      if (fallback != null) {
-        assignments.addAll(fallback.assignments());
-      } else if (counter.isRemovedByReset(entry) || !isCancelledByOtherJob(entry)) {
+    for (Entry entry : Entries.filter(removed, Counters::isAssignment)) {
+      if (counter.isRemovedByReset(entry) || !isCancelledByOtherJob(entry)) {
         assignments.add(entry);
       }
     }
@@ -309,16 +301,13 @@ final class CounterRevert {
         .filter(range -> !counter.isCancelled(range, subtractions))
         .forEach(range -> stamps.add(counter.findForeignTotal(range.total()).stamp()));
     if (assignments.isEmpty()) {
-      LongFunction<List<Entry>> converter =
-          omittedJobId ->
-              convertBases(
-                  counter.listForeignBases(
-                      resetRanges, base -> BaseTerms.of(base).jobId() == omittedJobId),
-                  resetRanges,
-                  removedIncrements,
-                  subtractions,
-                  stamps);
-      converter.apply(NO_JOB_ID).forEach(entry -> assignments.add(addFallbacks(entry, converter)));
+      assignments.addAll(
+          convertBases(
+              counter.listForeignBases(resetRanges),
+              resetRanges,
+              removedIncrements,
+              subtractions,
+              stamps));
     }
     List<Entry> ties =
         RevertPlanner.selectTies(present, assignments.subList(present.size(), assignments.size()));
@@ -341,35 +330,6 @@ final class CounterRevert {
       }
     }
     restoreTimes(stamps);
-  }
-
-  /**
-   * Returns null unless another job's revert has converted this job's base to {@code assignment}.
-   */
-  private @Nullable Fallback findOwnFallback(Entry assignment) {
-    BaseTerms terms = Counters.hasTerms(assignment) ? BaseTerms.of(assignment) : BaseTerms.EMPTY;
-    return terms.jobId() == JobBases.computeJobId(job) ? terms.fallback() : null;
-  }
-
-  /** The number of another job's form must not outlast that job's revert. */
-  private Entry addFallbacks(Entry assignment, LongFunction<List<Entry>> converter) {
-    BaseTerms terms = BaseTerms.of(assignment);
-    if (terms.jobId() == 0) {
-      return assignment;
-    }
-    List<Entry> fallbacks = converter.apply(terms.jobId());
-    return Counters.replaceTerms(
-        assignment,
-        Counters.getAmount(assignment),
-        Counters.listIncludedFloors(assignment),
-        terms.withJob(
-            terms.jobId(),
-            new Fallback(
-                assignment.getDot(),
-                fallbacks.isEmpty()
-                    ? List.of(createEmptyAssignment(assignment.stamp()))
-                    : fallbacks)),
-        assignment.stamp());
   }
 
   private Entry createEmptyAssignment(Stamp stamp) {
@@ -614,13 +574,6 @@ final class CounterRevert {
       List<Subtraction> subtractions) {
     BigInteger amount = Counters.getAmount(assignment);
     BaseTerms terms = getTerms(assignment);
-    Fallback fallback =
-        terms.fallback() == null
-            ? null
-            : terms
-                .fallback()
-                .mapAssignments(
-                    each -> addRemoved(each, resetRanges, removedIncrements, subtractions));
     List<Span> spans = new ArrayList<>();
     List<RestoredAmount> restoredAmounts = new ArrayList<>(terms.restoredAmounts());
     List<Entry> versions =
@@ -669,9 +622,7 @@ final class CounterRevert {
             floors.add(Counters.createFloor(increment));
           }
         });
-    if (spans.isEmpty()
-        && singleWrites.equals(terms.singleWrites())
-        && Objects.equals(fallback, terms.fallback())) {
+    if (spans.isEmpty() && singleWrites.equals(terms.singleWrites())) {
       return assignment;
     }
     for (SingleWrite write :
@@ -687,12 +638,9 @@ final class CounterRevert {
             singleWrites,
             cancelledSequences,
             terms.jobId(),
-            fallback,
+            /* fallback= */ null,
             RestoredAmount.applyBases(
-                restoredAmounts,
-                assignment,
-                terms,
-                counter.listForeignBases(resetRanges, _ -> false)));
+                restoredAmounts, assignment, terms, counter.listForeignBases(resetRanges)));
     return Counters.createRestored(path, amount, floors, sum, assignment.stamp());
   }
 }

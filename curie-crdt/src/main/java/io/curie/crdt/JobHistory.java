@@ -61,9 +61,6 @@ final class JobHistory {
     /** See {@link RevertPlanner#planRevert}. */
     private final Map<Integer, Long> divergedBranches;
 
-    /** By the actor of a causal dot; see {@link JobHistory#findUnobservedBranches}. */
-    private Map<Integer, Long> firstUnobservedSequences = Map.of();
-
     private Step(StoredWrite stored, Role role, Map<Integer, Long> divergedBranches) {
       write = stored.write();
       presentActor = stored.dot().actor();
@@ -85,9 +82,6 @@ final class JobHistory {
 
     /** Unlike {@link RecordedWrite#hasObserved}, tells apart the branches of a rolled-back site. */
     boolean hasObserved(Dot dot) {
-      if (dot.sequence() >= firstUnobservedSequences.getOrDefault(dot.actor(), Long.MAX_VALUE)) {
-        return false;
-      }
       if (divergedBranches.containsKey(dot.actor())) {
         boolean isInOriginalBranch =
             presentActor == write.actor() && Actor.isSameWriter(write.actor(), dot.actor());
@@ -105,6 +99,18 @@ final class JobHistory {
               branch ->
                   Actor.isSameWriter(write.actor(), branch.getKey())
                       && write.getWrittenDot().sequence() > branch.getValue());
+    }
+
+    /**
+     * Returns whether this write's sequences cover {@code forked}, but may stand for the writes of
+     * another branch. A write that follows the rejoin has observed all of them.
+     */
+    private boolean mayConfuseBranches(Step forked) {
+      return presentActor != forked.presentActor
+          && hasObserved(forked)
+          && divergedBranches.keySet().stream()
+              .filter(branch -> Actor.isSameWriter(forked.write.actor(), branch))
+              .anyMatch(branch -> write.sequences().get(branch) == 0);
     }
 
     boolean hasObserved(VersionVector dots) {
@@ -155,6 +161,7 @@ final class JobHistory {
   private final VersionVector commonSequences;
 
   private final boolean isDeletedWithoutEntry;
+  private final boolean hasAmbiguousOrder;
   private int remainingEntryCount;
 
   /**
@@ -181,7 +188,14 @@ final class JobHistory {
         writes.reversed().stream()
             .map(stored -> new Step(stored, getRole(stored.write(), job), divergedBranches))
             .toList();
-    findUnobservedBranches(allSteps);
+    List<Step> forkedSteps =
+        allSteps.stream().filter(step -> step.role == Role.FOREIGN && step.isAfterFork()).toList();
+    hasAmbiguousOrder =
+        allSteps.stream()
+            .anyMatch(
+                step ->
+                    step.role == Role.JOB
+                        && forkedSteps.stream().anyMatch(step::mayConfuseBranches));
     // The oldest write of the job in each branch has observed the least of the other branches.
     Map<Integer, Step> firstJobSteps = new HashMap<>();
     allSteps.stream()
@@ -206,34 +220,9 @@ final class JobHistory {
     findLostEntries();
   }
 
-  /**
-   * The dots of a write of another site do not tell which branch of a rolled-back site it has
-   * observed. But if it still found a value, it had not observed that value's removal.
-   */
-  private void findUnobservedBranches(List<Step> allSteps) {
-    List<Step> jobSteps = allSteps.stream().filter(step -> step.role == Role.JOB).toList();
-    ListMultimap<EntryName, Dot> removalsByName = ArrayListMultimap.create();
-    for (Step step : allSteps) {
-      if (step.role == Role.FOREIGN && step.isAfterFork()) {
-        for (Slot slot : step.write.decodeEffect(remainingEntryCount).listSlots()) {
-          for (Entry entry : Entries.filter(slot.listRemoved(), each -> !each.isFloor())) {
-            remainingEntryCount--;
-            removalsByName.put(EntryName.of(entry), step.getCausalDot());
-          }
-        }
-      }
-    }
-    for (Step step : removalsByName.isEmpty() ? List.<Step>of() : jobSteps) {
-      Map<Integer, Long> sequences = new HashMap<>();
-      for (Slot slot : step.write.decodeEffect(remainingEntryCount).listSlots()) {
-        for (Entry entry : Entries.filter(slot.before(), each -> !each.isFloor())) {
-          for (Dot dot : removalsByName.get(EntryName.of(entry))) {
-            sequences.merge(dot.actor(), dot.sequence(), Math::min);
-          }
-        }
-      }
-      step.firstUnobservedSequences = sequences;
-    }
+  /** Returns whether it is unknown if a write of the job has observed an edit after a rollback. */
+  boolean hasAmbiguousOrder() {
+    return hasAmbiguousOrder;
   }
 
   private static Role getRole(RecordedWrite write, String job) {

@@ -410,11 +410,12 @@ final class MutationEvaluator {
   }
 
   /**
-   * Only a timed edit may replace a null without an event time, or the values that a blank hides,
-   * unless an earlier edit has discarded that blank.
+   * Only a timed edit may replace a null without an event time. Before format version 6, that also
+   * holds for the values that a blank hides, unless an earlier edit has discarded that blank.
    */
   private boolean displaysReplaceableBlank(byte[] path) {
     if (!delta.isTimed()
+        && delta.getRules().isBeforeVersion6()
         && !TimedBlanks.hasOnlyTimedBlanks(reader, path)
         && !displaysReturnedBlank(path)) {
       return false;
@@ -425,7 +426,8 @@ final class MutationEvaluator {
       return false;
     }
     Entry register = value.entries().getFirst();
-    return register.readValue().readByte() == ValueCodec.NULL || TimedBlanks.isTimedBlank(register);
+    return TimedBlanks.isTimedBlank(register)
+        || (delta.isTimed() && register.readValue().readByte() == ValueCodec.NULL);
   }
 
   private void declareSets(ValueAssigner assigner, FieldEdit.FormInput input) {

@@ -2,7 +2,6 @@ package io.curie.crdt;
 
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.CurieException;
@@ -199,13 +198,12 @@ final class EventTimeTest {
     createRetractedConflict();
     Value expected = Value.from(Map.of("code", "culture"));
 
-    assertThatThrownBy(() -> siteA.save(builder().set("lab.code", "culture"), siteA.getContext()))
-        .isInstanceOfSatisfying(
-            CurieException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.TYPE_MISMATCH));
+    Replica untimed = siteA.copy();
+    untimed.save(builder().set("lab.code", "culture"), untimed.getContext());
     siteA.save(builder().form(Map.of("lab", Map.of("code", "culture"))), siteA.getContext());
     assertThat(send(siteB, 9, builder().set("lab.code", "culture"))).isNull();
 
-    for (Replica site : List.of(siteA, siteB)) {
+    for (Replica site : List.of(siteA, siteB, untimed)) {
       assertThat(site.read().fields().get(LAB)).isEqualTo(expected);
       assertThat(site.read().conflicts()).isEmpty();
     }

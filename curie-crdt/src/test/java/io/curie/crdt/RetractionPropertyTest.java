@@ -133,7 +133,9 @@ final class RetractionPropertyTest {
       } catch (CurieException e) {
         log.add("refused");
         if (followsModel()) {
-          checkRefusal(e, model, isTimed, hasContext);
+          // Only a message without a context can be late.
+          assertThat(e.getCode()).as("%s: %s", log, e).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+          assertThat(isTimed && !hasContext).as("%s: %s", log, e).isTrue();
         }
         return;
       }
@@ -169,20 +171,6 @@ final class RetractionPropertyTest {
         case ASSIGNMENT ->
             builder().set("lab", type == Type.SET ? List.of(index) : Map.of("m" + index, index));
       };
-    }
-
-    private void checkRefusal(
-        CurieException error, RetractionModel model, boolean isTimed, boolean hasContext) {
-      if (error.getCode() == ErrorCode.TYPE_MISMATCH) {
-        // Only a message may replace the values that a displayed null hides.
-        assertThat(!isTimed && model.listDisplayed().isEmpty()).as("%s: %s", log, error).isTrue();
-        assertThat(model.listHidden()).as("%s: %s", log, error).isNotEmpty();
-      } else {
-        assertThat(error.getCode())
-            .as("%s: %s", log, error)
-            .isEqualTo(ErrorCode.PRECONDITION_FAILED);
-        assertThat(isTimed && !hasContext).as("%s: %s", log, error).isTrue();
-      }
     }
 
     private void checkDisplay(int siteIndex) {

@@ -54,6 +54,14 @@ final class RevertModel {
     return writes.size() - 1;
   }
 
+  /** Returns whether reverts may leave the counter for a person, as no order of them is exact. */
+  boolean mixesJobsWithAForm() {
+    List<Write> jobWrites = writes.stream().filter(Write::isJob).toList();
+    return jobWrites.stream().map(Write::job).distinct().count() > 1
+        && jobWrites.stream().anyMatch(write -> write.kind == Kind.FORM)
+        && jobWrites.stream().anyMatch(write -> !write.kind.isIncrement());
+  }
+
   /** Returns the values of {@code slot} after the revert. */
   Set<Long> listValues(String slot) {
     List<Write> units = new ArrayList<>();

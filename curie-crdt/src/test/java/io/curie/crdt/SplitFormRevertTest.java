@@ -4,8 +4,10 @@ import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -34,7 +36,7 @@ final class SplitFormRevertTest {
 
   @ParameterizedTest
   @CsvSource({"job, other, 0", "other, job, 0", "job, other, 7", "other, job, 7"})
-  void revertsOfAFormAndOfAConcurrentRemovalCountEachIncrementOnce(
+  void revertsOfAJobsFormAndOfAnotherJobsRemovalListTheCounterAndLeaveIt(
       String firstJob, String secondJob, int unobservedAmount) {
     var east = new HistoryReplica(0);
     var west = new HistoryReplica(1);
@@ -45,12 +47,13 @@ final class SplitFormRevertTest {
     save(west, "other", builder().unset("count"));
     east.converge(west);
 
-    for (int round = 0; round < 2; round++) {
-      east.revert(firstJob);
-      east.revert(secondJob);
+    Value expected = west.getFields();
+
+    for (String job : List.of(firstJob, secondJob)) {
+      assertThat(east.revert(job).keptFields()).containsExactly(FieldPath.of("count"));
       east.converge(west);
 
-      assertThat(west.getFields()).isEqualTo(Value.from(Map.of("count", 102 + unobservedAmount)));
+      assertThat(west.getFields()).isEqualTo(expected);
     }
   }
 

@@ -17,6 +17,7 @@ import io.curie.protocol.RevertResult;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -169,12 +170,14 @@ final class RevertWorkload {
 
   /**
    * Repeats the reverts in converged sites. Returns what is still pending, or null once the records
-   * are right. Only a revert that reports history as lost with a site may leave a job's writes.
+   * are right. Only a revert that reports history as lost with a site, or a record's order as
+   * ambiguous after a rollback, may leave a job's writes.
    */
   @Nullable String findPendingWork() {
     boolean hasWipedSite =
         IntStream.range(0, cluster.getSiteCount()).anyMatch(site -> cluster.getWipeCount(site) > 0);
     boolean hasLostHistory = false;
+    Set<String> ambiguousKeys = new HashSet<>();
     String unfinishedRevert = null;
     for (String job : JOBS) {
       byte[] cursor = null;
@@ -192,6 +195,9 @@ final class RevertWorkload {
           unfinishedRevert = "the revert of job=" + job + " answered " + response;
           break;
         }
+        page.results().stream()
+            .filter(this::hasAmbiguousOrder)
+            .forEach(result -> ambiguousKeys.add(result.key()));
         cursor = page.cursor();
         mustEndWithNotFound |= page.results().stream().anyMatch(RevertWorkload::mayHaveLostEdit);
         if (cursor == null && mustEndWithNotFound) {
@@ -210,18 +216,29 @@ final class RevertWorkload {
                   read -> read instanceof Response.Found found ? found.record().decodeBody() : null)
               .distinct()
               .toList();
-      if (bodies.size() > 1 || (!hasLostHistory && !hasOnlyWritesOfUsers(key, bodies.getFirst()))) {
+      boolean isReverted = !hasLostHistory && !ambiguousKeys.contains(key);
+      if (bodies.size() > 1 || (isReverted && !hasOnlyWritesOfUsers(key, bodies.getFirst()))) {
         return "key=%s is %s after the reverts, expected count=%s and score=%s"
             .formatted(key, bodies, getExpectedRange(key, COUNT), getExpectedRange(key, SCORE));
       }
-      checkedRecordCount += hasLostHistory ? 0 : 1;
+      checkedRecordCount += isReverted ? 1 : 0;
     }
     return null;
   }
 
-  private static boolean isUnfinished(RevertResult result, boolean hasWipedSite) {
+  private boolean hasAmbiguousOrder(RevertResult result) {
+    Response.Failure failure = result.failure();
+    return cluster.hasHadRollback()
+        && failure != null
+        && failure.code() == ErrorCode.PRECONDITION_FAILED
+        && failure.message().contains("a rolled-back site has edited it");
+  }
+
+  private boolean isUnfinished(RevertResult result, boolean hasWipedSite) {
     return result.isChanged()
-        || (result.failure() != null && !(hasWipedSite && mayHaveLostEdit(result)));
+        || (result.failure() != null
+            && !(hasWipedSite && mayHaveLostEdit(result))
+            && !hasAmbiguousOrder(result));
   }
 
   private static boolean mayHaveLostEdit(RevertResult result) {

@@ -47,6 +47,7 @@ final class SimulatedCluster {
   private ClusterConfig config;
   private int siteCount;
   private int pendingRequestCount;
+  private boolean hasHadRollback;
   private @Nullable PrintStream log;
   private long recordCacheBytes = 16 << 10;
 
@@ -167,6 +168,7 @@ final class SimulatedCluster {
    * #copySite}.
    */
   void restoreSite(int site, Map<Integer, List<SimulatedNode.ShardDisk>> image) {
+    hasHadRollback = true;
     wipeSite(site);
     restoredSites.set(site);
     incarnations[site] = new Incarnation(/* awaitsFirstSync= */ false);
@@ -195,6 +197,10 @@ final class SimulatedCluster {
 
   Incarnation getIncarnation(int site) {
     return incarnations[site];
+  }
+
+  boolean hasHadRollback() {
+    return hasHadRollback;
   }
 
   /** Returns whether {@code site} runs from the image of {@link #restoreSite}. */

@@ -4,17 +4,20 @@ import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.Attribution;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.RevertResult;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The two branches of a rolled-back site reuse dots, but their writes are concurrent. */
 final class RolledBackRevertTest extends HistoryScenario {
@@ -39,7 +42,7 @@ final class RolledBackRevertTest extends HistoryScenario {
 
   /** Site 2 lacks the lost branch, so it merges with the new one. */
   @Test
-  void revertOfAJobInADivergedSiteKeepsTheEditsOfTheLostBranch() {
+  void revertOfAJobInADivergedSiteLeavesTheRecordsThatABranchHasEdited() {
     startSitesWithRecords(3);
     sites.isolate(2);
     var image = sites.cluster.copySite(1);
@@ -50,17 +53,25 @@ final class RolledBackRevertTest extends HistoryScenario {
     sites.isolate(0);
     assertThat(sites.cluster.startNodes()).isTrue();
     writeBranch(2, /* isJob= */ true, /* hasHigherSequences= */ true);
+    write(2, "job-only", JOB, createFields());
 
     rejoinSites(1, 2);
 
-    checkRevert();
+    KEYS.forEach(key -> awaitHistory(0, key));
+    Map<String, RecordBody> expected = new HashMap<>(sites.scan(0));
+    assertThat(expected.remove("job-only")).isNotNull();
+    expected.remove("same-branch");
+    assertThat(listRefusedKeys()).containsExactlyInAnyOrderElementsOf(KEYS);
+    assertThat(sites.scan(0))
+        .containsAllEntriesOf(expected)
+        .doesNotContainKey("job-only")
+        .hasSize(expected.size() + 1);
+    // The lost branch has written nothing in this record's partition.
+    assertFields("same-branch", Map.of("status", "open", "result", "observed"));
   }
 
   /** The job has replaced a value from after the fork, which the other branch has never held. */
   @Test
-  @ExpectedToFail(
-      value = "the job counts as having observed both branches",
-      withExceptions = AssertionError.class)
   void revertOfAJobInADivergedSiteRestoresNoValueBesideAConcurrentEdit() {
     startSitesWithRecords(3);
     sites.isolate(2);
@@ -80,9 +91,39 @@ final class RolledBackRevertTest extends HistoryScenario {
 
     rejoinSites(1, 2);
     awaitHistory(0, "corrected");
-    assertThat(revert(0, false)).allMatch(result -> result.failure() == null);
+    RecordBody expected = sites.get(0, "corrected");
 
-    assertFields("corrected", Map.of("status", "open", "count", 500, "result", "negative"));
+    assertThat(listRefusedKeys()).containsExactly("corrected");
+    assertThat(sites.get(0, "corrected")).isEqualTo(expected);
+  }
+
+  @Test
+  void jobOfAnotherSiteIsRevertedIfItFollowsTheRejoin() {
+    startSitesWithRecords(2);
+    var image = sites.cluster.copySite(1);
+    write(1, "corrected", null, Update.builder().set("status", "closed"));
+    sites.awaitConvergence();
+    sites.isolate(1);
+    sites.cluster.restoreSite(1, image);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    write(1, "corrected", null, Update.builder().set("result", "negative"));
+    rejoinSites(1);
+    write(0, "corrected", JOB, Update.builder().set("result", "recoded").set("status", "recoded"));
+    awaitHistory(0, "corrected");
+
+    assertThat(listRefusedKeys()).isEmpty();
+
+    assertFields("corrected", Map.of("status", "closed", "count", 500, "result", "negative"));
+  }
+
+  private List<String> listRefusedKeys() {
+    return revert(0, false).stream()
+        .filter(
+            result ->
+                result.failure() != null
+                    && result.failure().code() == ErrorCode.PRECONDITION_FAILED)
+        .map(RevertResult::key)
+        .toList();
   }
 
   private void startSitesWithRecords(int siteCount) {
