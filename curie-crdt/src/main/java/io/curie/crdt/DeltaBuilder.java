@@ -311,7 +311,9 @@ final class DeltaBuilder {
   void clear(byte[] prefix) {
     int start = removed.size();
     clearNamed(prefix, _ -> true);
-    removed.subList(start, removed.size()).forEach(this::checkWasReturned);
+    for (int index = start; index < removed.size(); index++) {
+      checkWasReturned(removed.get(index));
+    }
   }
 
   /** Removes the observed entries that start with {@code prefix} and are suppressed. */

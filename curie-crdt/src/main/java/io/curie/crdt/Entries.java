@@ -15,6 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class Entries {
   private Entries() {}
 
+  static boolean anyMatch(List<Entry> entries, Predicate<Entry> condition) {
+    // Every write calls this, and a stream costs several times as much as the loop.
+    for (int index = 0; index < entries.size(); index++) {
+      if (condition.test(entries.get(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static List<Entry> filter(List<Entry> entries, Predicate<Entry> isKept) {
     List<Entry> kept = new ArrayList<>(entries.size());
     for (Entry entry : entries) {
@@ -27,6 +37,9 @@ final class Entries {
 
   /** Returns the entries whose keys start with {@code prefix}. */
   static List<Entry> selectPrefix(List<Entry> entries, byte[] prefix) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
     int start =
         ~Collections.binarySearch(
             Lists.transform(entries, entry -> entry.compareKey(prefix) < 0 ? -1 : 1), 0);

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 record RetractionKeeper(CrdtRecord record, Stamp stamp, List<Entry> added, List<Entry> removed) {
   /** Discards the blanks in force that the write would remove; returns whether there were any. */
   boolean keepBlanks() {
-    if (removed.stream().noneMatch(TimedBlanks::isTimedBlank)) {
+    if (!Entries.anyMatch(removed, TimedBlanks::isTimedBlank)) {
       return false;
     }
     List<Entry> values = added.stream().sorted().toList();
@@ -101,7 +101,7 @@ record RetractionKeeper(CrdtRecord record, Stamp stamp, List<Entry> added, List<
     Set<ByteBuffer> paths = new HashSet<>();
     List<Entry> retractions = new ArrayList<>();
     EntryReader reader = record.openReader();
-    for (Entry entry : Entries.filter(added, each -> !each.isFloor() && !each.isResolution())) {
+    for (Entry entry : Entries.filter(added, RetractionKeeper::mayBeRetracted)) {
       for (byte[] path : listPaths(entry)) {
         if (entry.getKindAt(path.length) != EntryKey.REGISTER && paths.add(ByteBuffer.wrap(path))) {
           byte[] key = EntryKey.appendKind(path, EntryKey.REGISTER);
@@ -116,6 +116,9 @@ record RetractionKeeper(CrdtRecord record, Stamp stamp, List<Entry> added, List<
                 || entry.stamp().getTimeMillis() <= stamp.getTimeMillis()
                 || !isObserved.test(entry)
                 || !isInForce(entry));
+    if (retractions.isEmpty()) {
+      return 0;
+    }
     List<Entry> remaining = Slot.subtract(retractions, removed);
     long timeMillis =
         remaining.stream().mapToLong(entry -> entry.stamp().getTimeMillis()).max().orElse(0);
@@ -124,6 +127,15 @@ record RetractionKeeper(CrdtRecord record, Stamp stamp, List<Entry> added, List<
           Entries.filter(remaining, entry -> entry.stamp().getTimeMillis() == timeMillis), floors);
     }
     return timeMillis;
+  }
+
+  /** A retraction hides no register of its own field, and a top-level field has no ancestor. */
+  private static boolean mayBeRetracted(Entry entry) {
+    return !entry.isFloor()
+        && !entry.isResolution()
+        && !(entry.getKind() == EntryKey.REGISTER
+            && EntryKey.skipName(entry.bytes(), entry.offset())
+                == entry.offset() + entry.pathLength());
   }
 
   /** A later event time in another field would make that field refuse messages that are newer. */

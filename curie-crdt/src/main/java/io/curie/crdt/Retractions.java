@@ -50,12 +50,12 @@ final class Retractions {
     List<Long> times = new ArrayList<>();
     for (int length = 0; length < path.length; ) {
       length = EntryKey.skipName(path, length);
-      listEntries
-          .apply(EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER))
-          .stream()
-          .map(Entry::stamp)
-          .filter(Retractions::canRetract)
-          .forEach(stamp -> times.add(stamp.getTimeMillis()));
+      byte[] key = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER);
+      for (Entry register : listEntries.apply(key)) {
+        if (canRetract(register.stamp())) {
+          times.add(register.stamp().getTimeMillis());
+        }
+      }
     }
     return times;
   }
