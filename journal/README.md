@@ -47,6 +47,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [flat-profile](flat-profile.md) | The compilers' priority, reads in place, and options that gained nothing |
 | | [frames-per-operation](frames-per-operation.md) | Reads and appends share one batch per slow round trip |
 | | [query-rotation](query-rotation.md) | Clients send queries to one shard at a time, until 0.3.1 |
+| | [suffix-reads](suffix-reads.md) | Followers confirm each other's reads while their leader is late, and slow calls are hedged |
 | | [query-bundles](query-bundles.md) | One call per shard for all queries of a turn, and how long a turn is |
 | | [traced-tail](traced-tail.md) | What makes the p99 of the reference run |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |

@@ -58,7 +58,7 @@ On 2 x 7 separate machines, an unordered query of 23 keys missed a write that wa
 later had the key. This was 5 s into the load, and three of the site's first four results had at most two matches. The receiving node had probably
 still classified the index as selective, and asked the directory; the history does not name the node, so this is an inference. The wrong guess was
 that the check's terms are always frequent. The answer is within the documented second. The check is unchanged, and the run was not repeated.
-`RoutingTest.onlyAGatewayThatHasSeenSmallResultsMissesANewWrite` reproduces the pattern in the simulator: one node misses the write while another has it.
+A case of `RoutingTest` reproduced the pattern in the simulator, until [term filters](term-filters.md) replaced the directory.
 
 ## Review of two changed checks
 

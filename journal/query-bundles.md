@@ -49,3 +49,47 @@ There are no turns while one would collect under three reads. A gateway then sen
 **A clock's offset is clamped, not averaged.** Each reply bounds the offset between its two ends, and the estimate moves only as far as those bounds require. A synchronized clock keeps its precision, and a slow reply changes nothing.
 
 **One reply per node was not built.** With 2 shards and turns of 8 ms it would save about 1,600 of the prototype's 220,000 frames a second, and make each shard's reply wait for its sibling.
+
+**Simple counts join bundles until they repeat.** A count that fixes its fields, as that of one patient, is shared only once its gateway has seen it within 5 s. Any other count is always shared, since a dashboard's count may take seconds.
+
+**Pending changes are found by key and field.** A hit was uncertain if any staged delta shared its one of 4,096 hash buckets, which would defer most pages. Each actor's staged key hashes are now in a ring.
+The prototype decoded every delta when it was staged. Here a delta is decoded when a query first asks about its key, so a write pays only for storing a hash. Filters, restrictions and returned records test all fields (`filtered-hit-tests-all-fields`), and a delete has all (`staged-delete-has-all-fields`).
+
+**A restricted page with savepoints is not probed.** A cursor leaves out the shards without the term, so its length would tell a token how many shards have a record that it cannot see.
+
+## Results
+
+`RegistryMixBenchmark NODES 1875[:VARIANT]` has one shard per node, round trips of 1.4 to 2.8 ms and 50 µs per frame. Each row is one window of 0.5 s of simulated time. The site chose turns of 4.3 ms at 40 nodes and 4.9 ms at 100.
+The simulator charges messages, frames and writes, but not index reads.
+
+| 40 nodes, 100,000 cases | Frames per request | Messages | Page p50/p99, ms | Lookup p50/p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.3.1 | 2.03 | 2.79 | 9.4/25.2 | 10.6/27.8 |
+| 0.3.1, queries to random nodes | 2.76 | 2.87 | 8.5/22.8 | 9.4/25.7 |
+| **Bundles** | **1.27** | 1.30 | 10.2/23.0 | 11.8/19.0 |
+| Clients' clocks wrong by up to 30 ms | 1.27 | 1.30 | 10.2/21.5 | 12.0/17.0 |
+| 10 s after a restart of all nodes | 1.23 | 1.27 | 10.0/24.8 | 12.1/19.2 |
+
+| Variants, with 20,000 cases | Frames per request | Messages | Page p50/p99, ms | Lookup p50/p99, ms |
+| --- | --- | --- | --- | --- |
+| Bundles, with pending changes by bucket | 1.24 | 1.31 | 10.7/27.6 | 11.9/27.7 |
+| By key and field, which defers a third as many parts | 1.25 | 1.29 | 10.6/27.6 | 11.9/19.9 |
+| 100 nodes | 1.20 | 1.27 | 13.4/38.5 | 14.6/32.1 |
+| Queries to random nodes | 1.53 | 1.63 | 13.4/28.5 | 15.6/29.8 |
+| All requests to random nodes, as over HTTP | 2.85 | 3.01 | 14.1/31.0 | 16.3/27.3 |
+| Restricted tokens | 1.27 | 1.33 | 10.8/26.7 | 12.3/27.5 |
+| Ordered pages, of which some are later pages | 1.26 | 1.35 | 12.2/30.6 | 12.1/20.3 |
+| Ordered ranges | 1.25 | 1.31 | 12.2/28.3 | 12.1/20.6 |
+| Lookups with records | 1.24 | 1.29 | 10.0/26.0 | 12.0/27.7 |
+| Lookups of five patients | 1.26 | 1.30 | 9.4/24.0 | 11.8/20.5 |
+| Grouped counts of random ranges | 1.38 | 1.44 | 10.1/24.8 | 12.2/20.2 |
+| Multi-gets of ten keys in place of lookups | 2.21 | 4.12 | 14.1/38.7 | 22.1/67.0 |
+
+What remains is about one frame per request of Raft, for gets and writes. Bundles raise the median of queries by about 1 ms here, since this site is not short of CPU.
+
+## Limits
+
+- HTTP costs 2.3 times the frames of the Java client. Queries cause a sixth of the excess; the rest is the hop from a random node to the replica of each get and write, which only a client that routes by key can save.
+- A multi-get makes two calls for each shard that has one of its keys. That does not grow with the site, but it is not bundled.
+- A restricted count that does not name the token's fields reads each record, and is not shared. With 4% of such requests (`RESTRICTED_COUNTS`), the simulated site was overloaded, and its median get took 55 ms.
+- A lookup in a nearly idle site asks the whole cover by itself, where the directory needed two calls. So does each lookup while a site runs both 0.3.1 and 0.4.0.

@@ -42,3 +42,15 @@ Each rule has a mutation, named in parentheses. Breaking any of them hides a key
 
 A filter starts with room for every posting, and its length is a power of two. After the scan it is folded in half until it has 12 to 24 bits per distinct value, so a filter of five states takes 64 bytes.
 Folding also divides the shard's budget: the largest filter is halved until all fit. A filter is built again when it has under 8 bits per value and has grown by half.
+
+## Results
+
+One tree of 14.8 million distinct patient ids in a store in memory, on a busy machine:
+
+| | |
+| --- | --- |
+| Scan, on the shard's thread | 1.3 s of CPU, in 2,900 steps. It took 3.5 s while each posting's cache miss was between the decoding of two postings. |
+| Filter | 32 MiB, and 0.3% of absent terms pass |
+| Probe | 30 to 50 ns |
+
+The scan is background work of the class of index builds, so its duration follows the shard's idle time. It was not timed under load or from a cold disk.

@@ -4,7 +4,7 @@ package io.curie.multiraft;
 public interface BarrierListener {
   /**
    * Everything that was committed before the call is applied here, or has passed {@link
-   * #mayPrecede}.
+   * #mayPrecede} or {@link #isIndependentOf}.
    *
    * @param readTag the leader's {@link StateMachine#getReadTag} at some time after the call, or 0
    */
@@ -18,6 +18,16 @@ public interface BarrierListener {
    * asked while those wait for a long computation.
    */
   default boolean mayPrecede(UnappliedCommands commands) {
+    return false;
+  }
+
+  /** Returns whether {@link #isIndependentOf} can be true. */
+  default boolean acceptsSuffix() {
+    return false;
+  }
+
+  /** Returns true only if the read has the same result with any part of {@code suffix} applied. */
+  default boolean isIndependentOf(LogSuffix suffix) {
     return false;
   }
 }

@@ -1,6 +1,7 @@
 package io.curie.multiraft;
 
 import io.curie.raft.Membership;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,12 @@ public interface Group<R> {
 
   /** Returns the read tag if a barrier for {@code round} has nothing to wait for, or else -1. */
   long pollReadBarrier(long round);
+
+  /**
+   * If this replica follows a leader that is late with {@code round}, asks the other follower for
+   * its log. {@code callback} runs at most once, and never during this call.
+   */
+  void requestSuffix(long round, Consumer<LogSuffix> callback);
 
   /** Reports that {@link StateMachine#getReadTag} has risen. Followers otherwise learn it later. */
   void publishReadTag();

@@ -537,8 +537,7 @@ public final class GroupHost {
                 || envelope.message() instanceof RaftMessage.AppendReply)) {
           peers.lineageExchange.recordReplication();
         }
-        replica.raft.receive(node, envelope.message());
-        replica.updateLeadership();
+        replica.receive(node, envelope.message());
         driver.schedule(replica);
       } else if (replica == null && envelope.message() instanceof RaftMessage.VoteRequest request) {
         peers.enqueue(node, envelope.groupId(), request.createAbstention());

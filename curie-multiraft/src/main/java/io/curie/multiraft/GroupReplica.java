@@ -53,6 +53,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** These wait only for entries to be applied, and so must not queue behind a later round. */
   private final ReadBarriers confirmedBarriers = new ReadBarriers();
 
+  private final SuffixReads suffixReads;
   private final ElectionWaiters electionWaiters = new ElectionWaiters();
   private @Nullable StateMachine<R> stateMachine;
 
@@ -89,6 +90,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     hasDetachedUpdates =
         stored.raftState.hasDetachedLog() || log.getDetachedUpdates(id).hasUpdates();
     raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
+    suffixReads =
+        new SuffixReads(this, barriers, environment, peers, () -> changeListener.accept(this));
     applier =
         new EntryApplier<>(
             this,
@@ -192,6 +195,15 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** Writes the state as of {@link #getAppliedIndex} to the store. */
   void saveState() {
     getStateMachine().saveState();
+  }
+
+  void receive(int node, RaftMessage message) {
+    switch (message) {
+      case RaftMessage.SuffixRequest request -> suffixReads.onRequest(node, request);
+      case RaftMessage.SuffixReply reply -> suffixReads.onReply(node, reply);
+      default -> raft.receive(node, message);
+    }
+    updateLeadership();
   }
 
   void publishStatus() {
@@ -436,6 +448,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       environment.scheduler().defer(listener::onFailed);
     } else {
       barriers.add(raft.requestRead(), listener);
+      if (listener.acceptsSuffix()) {
+        suffixReads.watchBarriers();
+      }
       changeListener.accept(this);
     }
   }
@@ -457,7 +472,12 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return readIndex >= 0 && readIndex <= getReadableIndex() ? raft.getReadTag() : -1;
   }
 
-  private long findReadIndex(long round) {
+  @Override
+  public void requestSuffix(long round, Consumer<LogSuffix> callback) {
+    suffixReads.addWaiter(round, callback);
+  }
+
+  long findReadIndex(long round) {
     long commitIndex = raft.getCommitIndex();
     long readIndex = isDestroyed ? -1 : raft.findReadIndex(round);
     if (raft.getCommitIndex() > commitIndex) {

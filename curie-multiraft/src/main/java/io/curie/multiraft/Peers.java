@@ -65,6 +65,7 @@ final class Peers {
   }
 
   final LineageExchange lineageExchange;
+  final LatePeers latePeers;
 
   private final Environment environment;
   private final ShardLog log;
@@ -86,6 +87,7 @@ final class Peers {
     this.environment = environment;
     this.log = log;
     lineage = log.state.lineage;
+    latePeers = new LatePeers(environment, statusExchanges);
     lineageExchange = new LineageExchange(environment, log);
   }
 
@@ -167,6 +169,13 @@ final class Peers {
             .filter(node -> node == ownNode || getPeer(node).isChecked)
             .count()
         >= membership.getQuorumSize();
+  }
+
+  /** Like {@link #isMajorityChecked}, for all voters. */
+  boolean areVotersChecked(Membership membership) {
+    int ownNode = environment.address().node();
+    return membership.voters().stream()
+        .allMatch(node -> node == ownNode || getPeer(node).isChecked);
   }
 
   /**

@@ -97,6 +97,31 @@ final class ReadBarriers {
     notifications.forEach(Runnable::run);
   }
 
+  /** Returns the newest round that its leader has not answered, or 0. */
+  long findLastUnconfirmedRound() {
+    ReadRound round = batches.isEmpty() ? null : batches.getLast().round;
+    return round == null || round.isConfirmed() || round.isFailed() ? 0 : round.getNumber();
+  }
+
+  /** Notifies those listeners of the rounds up to {@code lastRound} that {@code suffix} spares. */
+  void completeBySuffix(long lastRound, LogSuffix suffix) {
+    List<BarrierListener> completed = new ArrayList<>();
+    for (Batch batch : batches) {
+      boolean isCovered = !batch.round.isFailed() && batch.round.getNumber() <= lastRound;
+      for (int count = batch.listenerCount; count > 0; count--) {
+        BarrierListener listener = listeners.remove();
+        if (isCovered && listener.isIndependentOf(suffix)) {
+          batch.listenerCount--;
+          completed.add(listener);
+        } else {
+          listeners.add(listener);
+        }
+      }
+    }
+    batches.removeIf(batch -> batch.listenerCount == 0);
+    completed.forEach(listener -> listener.onReady(/* readTag= */ 0));
+  }
+
   private static boolean needsExamination(Batch batch, long appliedIndex, long commitIndex) {
     return batch.examinedIndex != appliedIndex && isReady(batch, commitIndex);
   }

@@ -12,4 +12,12 @@ public interface RoundListener {
    *     it followed the last call, of any listener, that omitted the group here
    */
   void onRoundEnded(long round, BitSet groupIds, BitSet unchangedGroupIds);
+
+  /** Returns whether {@link #onRoundLate} is of use. */
+  default boolean acceptsSuffix() {
+    return false;
+  }
+
+  /** A peer of {@code groupIds} is late with {@code round}; see {@link Group#requestSuffix}. */
+  default void onRoundLate(long round, BitSet groupIds) {}
 }

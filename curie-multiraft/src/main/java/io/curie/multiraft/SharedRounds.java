@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of many groups that wait for their peers' replies, without involving any replica. */
-final class SharedRounds {
+final class SharedRounds implements LatePeers.Watcher {
   /** After this long a message was probably lost, and each group repeats the round by itself. */
   private static final int TIMEOUT_TICKS = 2;
 
@@ -18,6 +18,7 @@ final class SharedRounds {
       long deadlineTick,
       BitSet pendingGroups,
       List<StatusExchange> exchanges,
+      List<StatusExchange> watchedExchanges,
       RoundListener listener) {}
 
   private final Peers peers;
@@ -25,6 +26,7 @@ final class SharedRounds {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final BitSet unsharedGroups = new BitSet();
   private long tickCount;
+  private boolean isWatching;
 
   SharedRounds(Peers peers, LongSupplier expiredReadTag) {
     this.expiredReadTag = expiredReadTag;
@@ -45,7 +47,30 @@ final class SharedRounds {
             tickCount + TIMEOUT_TICKS,
             (BitSet) groupIds.clone(),
             exchanges,
+            listener.acceptsSuffix() ? new ArrayList<>(exchanges) : List.of(),
             listener));
+    if (listener.acceptsSuffix() && !isWatching) {
+      isWatching = true;
+      peers.latePeers.addWatcher(this);
+    }
+  }
+
+  @Override
+  public boolean handleLatePeers() {
+    List.copyOf(waiters).forEach(SharedRounds::reportLateGroups);
+    isWatching = waiters.stream().anyMatch(waiter -> !waiter.watchedExchanges().isEmpty());
+    return isWatching;
+  }
+
+  private static void reportLateGroups(Waiter waiter) {
+    List<StatusExchange> watched = waiter.watchedExchanges();
+    for (int index = watched.size() - 1; index >= 0; index--) {
+      if (watched.get(index).isLate()) {
+        var lateGroups = (BitSet) waiter.pendingGroups().clone();
+        lateGroups.and(watched.remove(index).getSharedGroups());
+        waiter.listener().onRoundLate(waiter.round(), lateGroups);
+      }
+    }
   }
 
   void tick() {
@@ -73,6 +98,7 @@ final class SharedRounds {
           tickCount >= waiter.deadlineTick() ? waiter.pendingGroups() : findUnsharedGroups(waiter),
           /* answered= */ null);
       if (!waiter.pendingGroups().isEmpty()) {
+        reportLateGroups(waiter);
         waiters.add(waiter);
       }
     }

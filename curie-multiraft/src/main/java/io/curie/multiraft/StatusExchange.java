@@ -107,6 +107,10 @@ final class StatusExchange {
 
   private static final int SMOOTHED_ROUND_COUNT = 8;
 
+  // A peer is late once a request has waited for both of these.
+  private static final int LATE_ROUND_TRIP_COUNT = 2;
+  private static final long MIN_LATE_NANOS = 2_000_000;
+
   private final int node;
   private final LongSupplier nanoClock;
   private final long localTableId;
@@ -144,6 +148,16 @@ final class StatusExchange {
 
   private long timedRoundNanos;
   private long roundTripNanos;
+  private long lastRequestRound;
+  private long lastRequestNanos;
+
+  /** While a request is unanswered, a time at which one was sent. */
+  private long awaitedNanos;
+
+  /** {@link #answeredRound}, unless that is 0, was requested at this time or later. */
+  private long answeredNanos = Long.MIN_VALUE;
+
+  private boolean isLate;
 
   /**
    * Creates the exchange with {@code node}.
@@ -199,6 +213,28 @@ final class StatusExchange {
     return answeredRound;
   }
 
+  /** Returns an upper bound of the time since {@link #getAnsweredRound} was requested. */
+  long getAnswerAgeNanos() {
+    return answeredRound == 0 ? Long.MAX_VALUE : nanoClock.getAsLong() - answeredNanos;
+  }
+
+  /** Returns whether {@link #updateLateness} has found a request overdue since the last reply. */
+  boolean isLate() {
+    return isLate;
+  }
+
+  void updateLateness(long nowNanos) {
+    isLate |= getNanosUntilLate(nowNanos) <= 0;
+  }
+
+  /** Assumes that a request leaves now, unless one is unanswered and not late yet. */
+  long getNanosUntilLate(long nowNanos) {
+    long allowedNanos = Math.max(MIN_LATE_NANOS, LATE_ROUND_TRIP_COUNT * roundTripNanos);
+    return lastRequestRound > answeredRound && !isLate
+        ? awaitedNanos + allowedNanos - nowNanos
+        : allowedNanos;
+  }
+
   void requestBatch() {
     if (!isBatchDue) {
       isBatchDue = true;
@@ -241,9 +277,12 @@ final class StatusExchange {
     }
     isRequestDue = false;
     sentRound = nextRound.getAsLong();
+    lastRequestNanos = nanoClock.getAsLong();
+    awaitedNanos = lastRequestRound > answeredRound ? awaitedNanos : lastRequestNanos;
+    lastRequestRound = sentRound;
     if (timedRound == 0) {
       timedRound = sentRound;
-      timedRoundNanos = nanoClock.getAsLong();
+      timedRoundNanos = lastRequestNanos;
     }
     return new StatusRequest(nextRound.getAsLong(), peerTableId, peerVersion);
   }
@@ -301,8 +340,12 @@ final class StatusExchange {
   }
 
   private void finishRound() {
+    isLate = false;
+    awaitedNanos = lastRequestNanos;
+    answeredNanos = answeredRound >= lastRequestRound ? lastRequestNanos : answeredNanos;
     if (timedRound != 0 && timedRound <= answeredRound) {
       timedRound = 0;
+      answeredNanos = Math.max(answeredNanos, timedRoundNanos);
       long sampleNanos = Math.min(nanoClock.getAsLong() - timedRoundNanos, Raft.TICK.toNanos());
       roundTripNanos += (sampleNanos - roundTripNanos) / SMOOTHED_ROUND_COUNT;
     }

@@ -50,6 +50,7 @@ final class GroupSimulationTest {
   private void runSimulation(long seed) {
     int nodeCount = 3 + (int) (seed % 3);
     cluster = new TestCluster(seed, nodeCount);
+    cluster.acceptsSuffixes = seed % 2 == 0;
     random = cluster.random;
     if (seed % 2 == 0) {
       cluster.setSpooledLogBytes(seed % 4 == 0 ? 1 << 20 : 8 << 10);

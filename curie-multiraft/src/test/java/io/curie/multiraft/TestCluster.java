@@ -52,6 +52,8 @@ final class TestCluster {
   long chunkByteCount;
   long statusRequestCount;
   long commandCount;
+  long suffixReadCount;
+  boolean acceptsSuffixes;
 
   private final Queue<Event> events =
       new PriorityQueue<>(
@@ -134,13 +136,39 @@ final class TestCluster {
    * Starts a barrier without ending the node's batch of events. Every third one is a shared round.
    */
   Outcome startRead(TestNode node, int groupId) {
+    return startRead(node, groupId, /* isShared= */ ++readCount % 3 == 0);
+  }
+
+  Outcome startRead(TestNode node, int groupId, boolean isShared) {
     int committedCount = getHistory(groupId).commands.size();
     var outcome = new Outcome();
     var listener =
         new BarrierListener() {
+          private int suffixCommandCount;
+
+          @Override
+          public boolean acceptsSuffix() {
+            return acceptsSuffixes;
+          }
+
+          @Override
+          public boolean isIndependentOf(LogSuffix suffix) {
+            int rowCount = Math.min(committedCount, node.stateMachines.get(groupId).getRowCount());
+            List<Long> unapplied = getHistory(groupId).commands.subList(rowCount, committedCount);
+            assertThat(
+                    suffix.commands().stream()
+                        .map(each -> new ByteReader(each).readLong())
+                        .toList())
+                .as("suffix of node %d in group %d", node.id, groupId)
+                .containsAll(unapplied);
+            suffixCommandCount = unapplied.size();
+            suffixReadCount++;
+            return true;
+          }
+
           @Override
           public void onReady(long readTag) {
-            assertThat(node.stateMachines.get(groupId).getRowCount())
+            assertThat(node.stateMachines.get(groupId).getRowCount() + suffixCommandCount)
                 .as("rows that node %d reads in group %d", node.id, groupId)
                 .isGreaterThanOrEqualTo(committedCount);
             outcome.complete(true);
@@ -152,7 +180,7 @@ final class TestCluster {
           }
         };
     Group<Integer> group = node.getGroup(groupId);
-    if (++readCount % 3 == 0) {
+    if (isShared) {
       var groupIds = new BitSet();
       groupIds.set(groupId);
       node.host.startReadRound(

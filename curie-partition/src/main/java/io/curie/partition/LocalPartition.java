@@ -128,13 +128,19 @@ final class LocalPartition implements Partition {
   }
 
   @Override
+  public void awaitRecentState(long round, long minEpoch, Runnable callback) {
+    replica.getReadGate().awaitRecentState(round, minEpoch, callback);
+  }
+
+  @Override
   public @Nullable Freshness pollEpoch(long round, long minEpoch) {
     return replica.getReadGate().poll(round, minEpoch);
   }
 
   @Override
   public boolean mayHavePendingChange(RecordKey key, long fieldMask) {
-    return replica.getState().mayHavePendingFields(key, fieldMask);
+    return replica.getState().mayHavePendingFields(key, fieldMask)
+        || replica.getReadGate().mayHaveSuffixChange(key);
   }
 
   @Override

@@ -85,12 +85,20 @@ public interface Partition extends RecordSource {
    */
   void awaitEpoch(long round, long minEpoch, Consumer<Freshness> callback);
 
+  /**
+   * While the leader is late with {@code round}, tries to make this replica {@link
+   * Freshness#RECENT} without it. Local writes of the last second may then be pending too. {@code
+   * callback} runs at most once, and never during this call.
+   */
+  void awaitRecentState(long round, long minEpoch, Runnable callback);
+
   /** Returns the result of {@link #awaitEpoch} if that has nothing to wait for, or else null. */
   @Nullable Freshness pollEpoch(long round, long minEpoch);
 
   /**
    * Returns false only if no remote change to {@code key} is staged, or admitted but not merged,
-   * whose {@link io.curie.crdt.Delta#getFieldMask} overlaps {@code fieldMask}.
+   * whose {@link io.curie.crdt.Delta#getFieldMask} overlaps {@code fieldMask}, and {@link
+   * #awaitRecentState} has passed over no entry that names it.
    */
   boolean mayHavePendingChange(RecordKey key, long fieldMask);
 

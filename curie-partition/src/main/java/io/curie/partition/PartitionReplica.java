@@ -9,6 +9,7 @@ import io.curie.partition.catchup.BackupChanges;
 import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.read.ReadGate;
+import io.curie.partition.read.SuffixChanges;
 import io.curie.partition.recovery.SalvagedState;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.ApplyResult;
@@ -44,6 +45,7 @@ final class PartitionReplica implements StateMachine<Optional<ApplyResult>> {
   private final CatchUpSource catchUpSource;
   private PartitionState state;
   private final SalvagedState salvage;
+  private final SuffixChanges suffixChanges = new SuffixChanges();
   private ReadGate readGate;
   private boolean isCleared;
 
@@ -74,7 +76,7 @@ final class PartitionReplica implements StateMachine<Optional<ApplyResult>> {
         new SalvagedState(
             () -> state, services.records(), partition, environment.cluster().partitionCount());
     services.appliedEpoch().accumulate(state.getCatalogEpoch());
-    readGate = new ReadGate(services.environment(), services.epochs(), group, state);
+    readGate = new ReadGate(services.environment(), services.epochs(), group, state, suffixChanges);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     leadership.resetTimers();
     submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);
@@ -319,7 +321,7 @@ final class PartitionReplica implements StateMachine<Optional<ApplyResult>> {
     onChanged.run();
     state = openState();
     services.appliedEpoch().accumulate(state.getCatalogEpoch());
-    readGate = new ReadGate(services.environment(), services.epochs(), group, state);
+    readGate = new ReadGate(services.environment(), services.epochs(), group, state, suffixChanges);
     leadership.resetTimers();
     isCleared = false;
     submitDeferredWork(WorkClass.CATCH_UP_RECEIVE);

@@ -39,7 +39,7 @@ public record Membership(long index, List<Integer> voters, List<Integer> learner
   }
 
   /** Returns whether two distinct nodes are a majority of the voters. */
-  boolean isMajority(int firstNode, int secondNode) {
+  public boolean isMajority(int firstNode, int secondNode) {
     return getQuorumSize() == 2 && isVoter(firstNode) && isVoter(secondNode);
   }
 }

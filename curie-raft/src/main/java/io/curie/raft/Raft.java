@@ -272,6 +272,7 @@ public final class Raft {
     switch (message) {
       case Append append -> follow(sender).onAppend(append);
       case ReadIndexReply reply -> follow(sender).onReadIndexReply(reply);
+      case RaftMessage.SuffixRequest _, RaftMessage.SuffixReply _ -> {}
       case VoteRequest request -> answerVote(sender, request);
       case LogOffer offer when getLeaderNode() == NO_NODE && canCampaign() -> {
         if (repair.acceptOffer(offer)) {

@@ -3,6 +3,7 @@ package io.curie.raft;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.FormatVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,20 @@ public sealed interface RaftMessage {
 
   @Tag(8)
   record ReadIndexReply(long term, long round, long commitIndex, long tag) implements RaftMessage {}
+
+  /**
+   * Asks another follower for its entries after {@code afterIndex}. Like its reply, it is handled
+   * by the host, changes no replica, and has no term.
+   */
+  @Tag(160)
+  @Encoded.Since(FormatVersion.V6)
+  record SuffixRequest(long term, long round, long afterIndex) implements RaftMessage {}
+
+  /** Lists all entries that a {@link SuffixRequest} asks for, whether committed or not. */
+  @Tag(161)
+  @Encoded.Since(FormatVersion.V6)
+  record SuffixReply(long term, long round, long afterIndex, List<Entry> entries)
+      implements RaftMessage {}
 
   /** Gives a candidate entries that it needs for the vote of a sender that cannot lead itself. */
   @Tag(9)

@@ -27,6 +27,11 @@ public final class ReadRound {
     return round;
   }
 
+  /** Returns the {@link RaftHost#getNextRound} at which its reads began, unless it has failed. */
+  public long getNumber() {
+    return number;
+  }
+
   public boolean isFailed() {
     return isFailed;
   }

@@ -1,6 +1,7 @@
 package io.curie.records;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +60,19 @@ final class TermFilter {
 
   /** Adds the posting whose key starts {@code key}, unless it is a conflict or overflow posting. */
   void addPosting(byte[] key) {
-    if (Byte.compareUnsigned(key[0], ConflictPostings.PREFIX[0]) < 0) {
-      long hash = IndexPrefix.computeHash(key, fieldCount);
-      int index = getWordIndex(hash);
-      termCount += (~words[index] & getMask(hash)) == 0 ? 0 : 1;
-      words[index] |= getMask(hash);
+    if (hasDisplayedTerm(key)) {
+      addHash(IndexPrefix.computeHash(key, fieldCount));
     }
+  }
+
+  private static boolean hasDisplayedTerm(byte[] key) {
+    return Byte.compareUnsigned(key[0], ConflictPostings.PREFIX[0]) < 0;
+  }
+
+  private void addHash(long hash) {
+    int index = getWordIndex(hash);
+    termCount += Long.signum(Long.bitCount(~words[index] & getMask(hash)));
+    words[index] |= getMask(hash);
   }
 
   /**
@@ -73,15 +81,22 @@ final class TermFilter {
   void scanLeaves(PostingView view, byte[] position) {
     LeafList leaves = view.leaves();
     var budget = new StepBudget();
+    LongStream.Builder hashes = LongStream.builder();
     int leafIndex = leaves.find(position);
     for (; leafIndex < leaves.size() && !budget.isExhausted(); leafIndex++) {
       BlockMerger postings = view.readLeaf(leafIndex);
       for (BlockReader posting = postings.peek(); posting != null; posting = postings.peek()) {
-        addPosting(posting.borrowKey());
+        if (hasDisplayedTerm(posting.borrowKey())) {
+          hashes.add(IndexPrefix.computeHash(posting.borrowKey(), fieldCount));
+        }
         posting.advance();
       }
       budget.chargeRow(leaves.get(leafIndex).getBlockBytes());
       budget.chargePostings(leaves.get(leafIndex).getPostingCount());
+    }
+    // In a loop of their own, the cache misses overlap.
+    for (long hash : hashes.build().toArray()) {
+      addHash(hash);
     }
     if (leafIndex < leaves.size()) {
       scanPosition = leaves.getLowerBound(leafIndex);

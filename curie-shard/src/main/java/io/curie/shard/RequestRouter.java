@@ -136,7 +136,8 @@ public final class RequestRouter {
             epochs,
             /* access= */ null);
     var monitor = new ReplicaMonitor(scheduler, partitions);
-    var readBatcher = new ReadBatcher(environment, monitor, roundStarter);
+    var readBatcher =
+        new ReadBatcher(environment, monitor, roundStarter, siteClient.selector()::isLargeSite);
     partitions.setChangeListener(readBatcher::recordStateChange);
     var recordExecutor =
         new RecordExecutor(environment, partitions, monitor, readBatcher, renderer, limits);

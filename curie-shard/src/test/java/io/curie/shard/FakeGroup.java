@@ -158,6 +158,9 @@ final class FakeGroup {
     }
 
     @Override
+    public void awaitRecentState(long round, long minEpoch, Runnable callback) {}
+
+    @Override
     public Freshness pollEpoch(long round, long minEpoch) {
       return null;
     }

@@ -73,6 +73,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** Pairs of source and destination node whose messages are lost. */
   final Set<List<Integer>> cutLinks = new HashSet<>();
 
+  /** Added to the latency of what a node sends. */
+  final Map<Integer, Duration> sendDelaysByNode = new HashMap<>();
+
   /** What each node sends to other nodes in place of a record. */
   final Map<Integer, ReplicaReply> getRepliesByNode = new HashMap<>();
 
@@ -441,7 +444,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
           || random.nextDouble() < lossProbability) {
         return;
       }
-      runAfterLatency(() -> deliver(destination, writer.toByteArray()));
+      Runnable delivery = () -> deliver(destination, writer.toByteArray());
+      Duration sendDelay = sendDelaysByNode.get(source.node());
+      runAfterLatency(sendDelay == null ? delivery : () -> scheduler.schedule(sendDelay, delivery));
       if (random.nextDouble() < duplicateProbability) {
         Duration delay = Duration.ofMillis(random.nextLong(8000));
         scheduler.schedule(delay, () -> deliver(destination, writer.toByteArray()));

@@ -139,6 +139,39 @@ final class QueryBundleTest {
     assertThat(getKeys(newTerm)).containsExactly("case7");
   }
 
+  @Test
+  void slowCallIsHedgedAndOnlyOneReplyCounts() {
+    int gateway = NODE_COUNT / 2;
+    var query = new Request.Query(TABLE, INDEX, Where.ALL, Order.ASCENDING, 1000, null, null);
+    int hedgedNodeCount = 0;
+    for (int slowNode = 3; slowNode < NODE_COUNT - 3; slowNode++) {
+      if (slowNode == gateway) {
+        continue;
+      }
+      // These earn the hedges, and open the channels.
+      for (int round = 0; round < 3; round++) {
+        site.execute(gateway, query);
+      }
+      site.sendDelaysByNode.put(slowNode, Duration.ofMillis(60));
+      long hedgeCount = sumStatistics(Statistics::hedgedCallCount);
+
+      List<Response> quick = site.submit(gateway, query);
+      site.runFor(Duration.ofMillis(40));
+      assertThat(getKeys(quick)).hasSize(PATIENT_COUNT);
+      hedgedNodeCount += sumStatistics(Statistics::hedgedCallCount) > hedgeCount ? 1 : 0;
+
+      // Another call outlasts both replies.
+      site.isSystemPartitionStalled = true;
+      List<Response> slow = site.submit(gateway, query);
+      site.runFor(Duration.ofMillis(80));
+      site.isSystemPartitionStalled = false;
+      site.sendDelaysByNode.clear();
+      site.runUntil(() -> !slow.isEmpty());
+      assertThat(getKeys(slow)).hasSize(PATIENT_COUNT);
+    }
+    assertThat(hedgedNodeCount).isGreaterThanOrEqualTo(COVER_SIZE / 2);
+  }
+
   /** Each replica applies the write while the lookup's barrier waits, as a slow follower does. */
   @Test
   void filterIsProbedAfterTheBarrier() {

@@ -32,6 +32,7 @@ final class RegistryLoad {
   private static final String POSTCODE_INDEX = "by_postcode_state";
   private static final String PATIENT_INDEX = "by_patient";
   private static final int REMOTE_SITE_COUNT = 4;
+  private static final int PAUSING_NODE = 6;
   private static final int CLIENT_COUNT = 8;
   private static final int LOAD_BATCH_SIZE = 1000;
 
@@ -61,6 +62,8 @@ final class RegistryLoad {
     RESTRICTED,
     /** Likewise, but counts do not name them either, and so read every record. */
     RESTRICTED_COUNTS,
+    /** One node pauses for 30 ms in each 100. */
+    PAUSES,
     /** Lookups return their records. */
     LOOKUP_FIELDS,
     /** The pages of a postcode are ordered by state. */
@@ -96,6 +99,7 @@ final class RegistryLoad {
   private int nextCaseId;
   private final Queue<Request.Query> laterPages = new ArrayDeque<>();
   private Variant variant = Variant.RANDOM_QUERIES;
+  private boolean isPaused;
   private boolean allowsFailures;
   private int failureCount;
 
@@ -155,8 +159,19 @@ final class RegistryLoad {
     failureCount = 0;
     long endNanos = events.getNowNanos() + duration.toNanos();
     while (events.getNowNanos() < endNanos) {
+      if (variant == Variant.PAUSES) {
+        setPaused(events.getNowNanos() / 1_000_000 % 100 < 30);
+      }
       sendRequest();
       events.runFor(Duration.ofNanos((long) (random.nextExponential() * 1e9 / requestsPerSecond)));
+    }
+    setPaused(false);
+  }
+
+  private void setPaused(boolean shouldPause) {
+    if (isPaused != shouldPause) {
+      isPaused = shouldPause;
+      cluster.getNodes(0).get(PAUSING_NODE).setPaused(shouldPause);
     }
   }
 

@@ -141,23 +141,19 @@ final class RoutingTest {
     assertThat(checkedCount[0]).isGreaterThan(8 * patientCount);
   }
 
-  /** The pattern of the history checker's one report of a miss in a large site. */
   @Test
-  void onlyAGatewayThatHasSeenSmallResultsMissesANewWrite() {
+  void lookupMissesNoNewWriteWhileNoLeaderIsLate() {
     List<SimulatedNode> nodes = cluster.getNodes(0);
-    Request lookup = null;
-    boolean isMissed = false;
-    for (int patient = 0; patient < 20 && !isMissed; patient++) {
+    for (int patient = 0; patient < 20; patient++) {
       cluster.getEvents().runFor(Duration.ofMillis(200));
       write(0, "case" + patient, Update.builder().set("patient", patient));
-      lookup = createLookup(TABLE, patient, 10, null);
-      isMissed = ((Response.QueryPage) cluster.call(nodes.getFirst(), lookup)).keys().isEmpty();
-    }
+      Request lookup = createLookup(TABLE, patient, 10, null);
 
-    assertThat(isMissed).isTrue();
-    assertThat(((Response.QueryPage) cluster.call(nodes.getLast(), lookup)).keys()).hasSize(1);
-    runSeconds(1);
-    assertThat(((Response.QueryPage) cluster.call(nodes.getFirst(), lookup)).keys()).hasSize(1);
+      for (SimulatedNode gateway : List.of(nodes.getFirst(), nodes.getLast())) {
+        assertThat(((Response.QueryPage) cluster.call(gateway, lookup)).keys())
+            .containsExactly("case" + patient);
+      }
+    }
   }
 
   private void startWriteChain(List<String> keys, int step) {

@@ -5,10 +5,12 @@ import io.curie.control.api.EpochService;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
+import io.curie.multiraft.LogSuffix;
 import io.curie.multiraft.UnappliedCommands;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.propose.LockWaiters;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.SuffixKeys;
 import io.curie.partition.state.UnappliedKeys;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -30,6 +32,9 @@ public final class ReadGate {
 
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A query may miss the changes of a second, which includes the way to its replica. */
+  private static final Duration MAX_SUFFIX_STALENESS = Duration.ofMillis(500);
+
   private static final Duration MERGE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_MERGE_POLL_COUNT = 100;
   private static final int MAX_REPLAYED_LAG_ENTRY_COUNT = 16;
@@ -40,6 +45,7 @@ public final class ReadGate {
   private final PartitionView state;
   private final LockWaiters lockWaiters;
   private final UnappliedKeys unappliedKeys = new UnappliedKeys();
+  private final SuffixChanges suffixChanges;
   private final Queue<Read> waitingRecordReads = new ArrayDeque<>();
   private final Queue<Read> waitingPostingReads = new ArrayDeque<>();
 
@@ -50,7 +56,12 @@ public final class ReadGate {
   private boolean isClosed;
 
   public ReadGate(
-      Environment environment, EpochService epochs, Group<?> group, PartitionView state) {
+      Environment environment,
+      EpochService epochs,
+      Group<?> group,
+      PartitionView state,
+      SuffixChanges suffixChanges) {
+    this.suffixChanges = suffixChanges;
     this.environment = environment;
     this.epochs = epochs;
     this.group = group;
@@ -108,6 +119,29 @@ public final class ReadGate {
     var read = new Read(null, minEpoch, callback);
     group.awaitReadBarrier(round, read);
     read.prefetchEpoch();
+  }
+
+  /** See {@code Partition.awaitRecentState}. */
+  public void awaitRecentState(long round, long minEpoch, Runnable callback) {
+    group.requestSuffix(
+        round,
+        suffix -> {
+          SuffixKeys keys = suffixChanges.decodeKeys(suffix);
+          if (!isClosed
+              && checkReplayEnd()
+              && suffix.stalenessNanos() < MAX_SUFFIX_STALENESS.toNanos()
+              && !keys.namesAllKeys()
+              && (!keys.stagesDeltas() || state.getEpochNumber() >= minEpoch)
+              && includesEpoch(minEpoch)
+              && suffixChanges.tryAddPending(suffix, group.getAppliedIndex())) {
+            callback.run();
+          }
+        });
+  }
+
+  /** Returns whether {@link #awaitRecentState} may have passed over a change of {@code key}. */
+  public boolean mayHaveSuffixChange(RecordKey key) {
+    return suffixChanges.isPending(key, group.getAppliedIndex());
   }
 
   /** Called before the state starts to apply a {@link Command.Advance}. */
@@ -310,6 +344,17 @@ public final class ReadGate {
       return key != null
           && !state.mayHaveStagedChange(key)
           && !unappliedKeys.mayName(commands, key);
+    }
+
+    @Override
+    public boolean acceptsSuffix() {
+      return key != null;
+    }
+
+    /** A change that is staged already is checked afterward, against the register's epoch. */
+    @Override
+    public boolean isIndependentOf(LogSuffix suffix) {
+      return key != null && !suffixChanges.decodeKeys(suffix).mayName(key);
     }
 
     private void onEpoch(@Nullable Epoch result) {

@@ -3,6 +3,7 @@ package io.curie.partition.state;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.UnappliedCommands;
 import java.util.BitSet;
+import java.util.function.Consumer;
 
 /**
  * The keys that a replica's committed entries name, while those wait behind a large change or for a
@@ -10,6 +11,16 @@ import java.util.BitSet;
  * change to that key is staged already.
  */
 public final class UnappliedKeys {
+  /** What a command does to the keys that it names. */
+  enum Effect {
+    /** It changes at most those, at once. */
+    CHANGE,
+    /** It stages their changes, which an epoch may have admitted already. */
+    STAGING,
+    /** It may change other keys too. */
+    ANY_KEY
+  }
+
   private static final int BUCKET_BITS = 16;
 
   /** Bounds the decoding in one call. Later calls continue it. */
@@ -35,11 +46,11 @@ public final class UnappliedKeys {
     for (long stepBytes = 0; scannedIndex < commands.lastIndex() && stepBytes < MAX_STEP_BYTES; ) {
       byte[] command = commands.getCommand(++scannedIndex);
       stepBytes += MIN_ENTRY_BYTES;
-      if (command != null && Command.Write.isEncodedIn(command)) {
-        addKey(Command.Write.readKey(command));
-      } else if (command != null) {
-        stepBytes += command.length;
-        addCommand(command);
+      if (command != null) {
+        stepBytes += Command.Write.isEncodedIn(command) ? 0 : command.length;
+        if (listKeys(command, this::addKey) == Effect.ANY_KEY) {
+          blockingIndex = scannedIndex;
+        }
       }
     }
     return scannedIndex < commands.lastIndex()
@@ -47,19 +58,30 @@ public final class UnappliedKeys {
         || buckets.get(getBucket(key));
   }
 
-  private void addCommand(byte[] command) {
-    switch (Command.fromBytes(command)) {
-      case Command.StageDeltas _ ->
-          Command.StageDeltas.readKeys(command).keys().forEach(this::addKey);
-      case Command.PruneFloors prune -> prune.keys().forEach(this::addKey);
+  /** Passes the keys that {@code command} names to {@code consumer}. */
+  static Effect listKeys(byte[] command, Consumer<RecordKey> consumer) {
+    if (Command.Write.isEncodedIn(command)) {
+      consumer.accept(Command.Write.readKey(command));
+      return Effect.CHANGE;
+    }
+    return switch (Command.fromBytes(command)) {
+      case Command.StageDeltas _ -> {
+        Command.StageDeltas.readKeys(command).keys().forEach(consumer);
+        yield Effect.STAGING;
+      }
+      case Command.PruneFloors prune -> {
+        prune.keys().forEach(consumer);
+        yield Effect.CHANGE;
+      }
       // An admission changes only staged keys.
       case Command.Advance _,
           Command.PruneBacklog _,
           Command.RotateIdempotency _,
           Command.MarkFeed _,
-          Command.Scrub _ -> {}
-      default -> blockingIndex = scannedIndex;
-    }
+          Command.Scrub _ ->
+          Effect.CHANGE;
+      default -> Effect.ANY_KEY;
+    };
   }
 
   private void addKey(RecordKey key) {

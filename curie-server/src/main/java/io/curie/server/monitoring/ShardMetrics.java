@@ -119,6 +119,10 @@ public final class ShardMetrics {
         "curie_deferred_reads_total",
         "Parts of bundled reads that needed a call of their own",
         statistics -> statistics.bundles().deferredPartCount());
+    addTotal(
+        "curie_hedged_calls_total",
+        "Slow calls of bundles that the node has also sent to other replicas",
+        statistics -> statistics.bundles().hedgedCallCount());
   }
 
   /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */

@@ -10,7 +10,9 @@ import io.curie.shard.rpc.ReplicaReply.BundleReplies;
 import io.curie.shard.rpc.ReplicaRequest.ReadBundle;
 import io.curie.shard.rpc.ReplicaSelector.Assignment;
 import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.Scatter.Part;
 import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +28,21 @@ final class Bundle {
     /** Follows the last part, or reports that some partition has not answered. */
     void finish(@Nullable Failure failure);
   }
+
+  /** Learns how a bundle's calls go, and limits its hedges. */
+  interface Observer {
+    void recordMedianCall(int readCount, int callCount, long durationNanos);
+
+    void recordEnd();
+
+    boolean tryStartHedge();
+  }
+
+  /**
+   * Once all calls but one in this many have ended, the others get as long again before their
+   * hedges.
+   */
+  private static final int CALLS_PER_HEDGED_CALL = 4;
 
   private static final int MAX_READ_COUNT = 2048;
   private static final int MAX_REQUEST_BYTES = 256 << 10;
@@ -52,17 +69,86 @@ final class Bundle {
     }
   }
 
+  /** The call to one shard, with its retries and its hedge. */
+  private final class Call {
+    final Assignment assignment;
+    final BitSet unanswered;
+    boolean hasEnded;
+    final SiteClient client = siteClient.withCancellation(() -> hasEnded);
+
+    Call(Assignment assignment) {
+      this.assignment = assignment;
+      unanswered = (BitSet) assignment.partitions().clone();
+    }
+
+    void start() {
+      Scatter.consumeAssignment(
+          client,
+          assignment,
+          BundleReplies.class,
+          Bundle.this::createRequest,
+          part -> {
+            addPart(part);
+            return null;
+          },
+          this::end,
+          failure -> {
+            failReads(unanswered, failure);
+            end();
+          });
+    }
+
+    /** A hedge counts only as a whole, and only before any part of the first call. */
+    void hedgeIfUnanswered() {
+      if (isUnanswered() && observer.tryStartHedge()) {
+        Scatter.startElsewhere(
+            client,
+            assignment,
+            BundleReplies.class,
+            Bundle.this::createRequest,
+            parts -> {
+              if (isUnanswered()) {
+                parts.forEach(this::addPart);
+                end();
+              }
+            });
+      }
+    }
+
+    boolean isUnanswered() {
+      return !hasEnded && unanswered.equals(assignment.partitions());
+    }
+
+    void addPart(Part<BundleReplies> part) {
+      // A second reply about a partition would list its keys twice.
+      if (!hasEnded) {
+        unanswered.andNot(part.partitions());
+        addReplies(part.partitions(), part.reply().replies());
+      }
+    }
+
+    void end() {
+      if (!hasEnded) {
+        hasEnded = true;
+        recordCallEnd();
+      }
+    }
+  }
+
   private final SiteClient siteClient;
   private final List<Entry> entries = new ArrayList<>();
   private final List<IndexPrefix> prefixes = new ArrayList<>();
   private final BitSet partitions = new BitSet();
   private long minEpoch;
   private long requestBytes;
-  private int callCount;
+  private final List<Call> calls = new ArrayList<>();
+  private final Observer observer;
+  private long startNanos;
   private int endedCallCount;
 
-  Bundle(SiteClient siteClient) {
+  Bundle(SiteClient siteClient, Observer observer) {
     this.siteClient = siteClient;
+    this.observer = observer;
   }
 
   /** Adds {@code read}. The bundle must not have been sent. */
@@ -86,40 +172,25 @@ final class Bundle {
   /**
    * Starts the calls. Each has its own retries, so a partition without a majority fails only the
    * reads that need it.
-   *
-   * @param onHalfEnded runs when the median call ends
-   * @param onEnded runs when the last call ends
    */
-  void send(Runnable onHalfEnded, Runnable onEnded) {
-    List<Assignment> assignments = Scatter.assignPartitions(siteClient, partitions);
-    callCount = assignments.size();
+  void send() {
+    startNanos = siteClient.environment().clock().getMonotonicNanos();
+    Scatter.assignPartitions(siteClient, partitions).forEach(each -> calls.add(new Call(each)));
     // The local call is first in the list. It starts last, so that the others overlap with it.
-    for (Assignment assignment : assignments.reversed()) {
-      var unanswered = (BitSet) assignment.partitions().clone();
-      Runnable onCallEnded =
-          () -> {
-            if (++endedCallCount == callCount / 2 + 1) {
-              onHalfEnded.run();
-            }
-            if (endedCallCount == callCount) {
-              onEnded.run();
-            }
-          };
-      Scatter.consumeAssignment(
-          siteClient,
-          assignment,
-          BundleReplies.class,
-          this::createRequest,
-          part -> {
-            unanswered.andNot(part.partitions());
-            addReplies(part.partitions(), part.reply().replies());
-            return null;
-          },
-          onCallEnded,
-          failure -> {
-            failReads(unanswered, failure);
-            onCallEnded.run();
-          });
+    calls.reversed().forEach(Call::start);
+  }
+
+  private void recordCallEnd() {
+    long elapsedNanos = siteClient.environment().clock().getMonotonicNanos() - startNanos;
+    if (++endedCallCount == calls.size() / 2 + 1) {
+      observer.recordMedianCall(entries.size(), calls.size(), elapsedNanos);
+    }
+    if (endedCallCount == calls.size()) {
+      observer.recordEnd();
+    } else if (endedCallCount == calls.size() - Math.max(1, calls.size() / CALLS_PER_HEDGED_CALL)) {
+      // The delay follows this bundle's own calls. A fixed one would double an overload.
+      siteClient.schedule(
+          Duration.ofNanos(elapsedNanos), () -> calls.forEach(Call::hedgeIfUnanswered));
     }
   }
 

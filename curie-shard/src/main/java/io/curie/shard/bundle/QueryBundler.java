@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class QueryBundler {
   /** Counts since the process started. */
   public record Statistics(
-      long bundleCount, long bundledReadCount, long forwardedReadCount, long deferredPartCount) {}
+      long bundleCount,
+      long bundledReadCount,
+      long forwardedReadCount,
+      long deferredPartCount,
+      long hedgedCallCount) {}
 
   /** A longer read, as with a long {@code in} list, would delay the others. */
   static final int MAX_READ_BYTES = 16 << 10;
@@ -46,10 +50,13 @@ public final class QueryBundler {
   /** Without turns, reads wait this long at most for the end of the previous bundle. */
   private static final Duration MAX_UNSCHEDULED_HOLD = Duration.ofMillis(8);
 
+  private static final int CALLS_PER_HEDGE = 10;
+  private static final int MAX_HEDGE_BURST = 16;
+
   private static final Duration FORWARDING_TIMEOUT = Duration.ofMinutes(10);
 
   /** The bundles of one kind of barrier. */
-  private final class Collector {
+  private final class Collector implements Bundle.Observer {
     @Nullable Bundle openBundle;
     boolean awaitsRunningBundle;
     int runningCount;
@@ -100,7 +107,7 @@ public final class QueryBundler {
 
     /** An idle shard adds no wait, and a sudden load has one bundle per gateway in flight. */
     void openUnscheduledBundle() {
-      var bundle = new Bundle(siteClient);
+      var bundle = new Bundle(siteClient, this);
       openBundle = bundle;
       awaitsRunningBundle = runningCount > 0;
       if (awaitsRunningBundle) {
@@ -111,7 +118,7 @@ public final class QueryBundler {
     }
 
     Bundle openBundle(long holdMicros) {
-      var bundle = new Bundle(siteClient);
+      var bundle = new Bundle(siteClient, this);
       openBundle = bundle;
       awaitsRunningBundle = false;
       siteClient.schedule(Duration.of(holdMicros, ChronoUnit.MICROS), () -> sendBundle(bundle));
@@ -127,13 +134,27 @@ public final class QueryBundler {
       runningCount++;
       bundleCount++;
       bundledReadCount += bundle.getReadCount();
-      long startMicros = turns.getNowMicros();
-      bundle.send(
-          () -> turns.recordBundle(bundle.getReadCount(), turns.getNowMicros() - startMicros),
-          this::endBundle);
+      bundle.send();
     }
 
-    void endBundle() {
+    @Override
+    public void recordMedianCall(int readCount, int callCount, long durationNanos) {
+      turns.recordBundle(readCount, durationNanos / 1000);
+      hedgeCredit = Math.min(hedgeCredit + callCount, MAX_HEDGE_BURST * CALLS_PER_HEDGE);
+    }
+
+    @Override
+    public boolean tryStartHedge() {
+      if (hedgeCredit < CALLS_PER_HEDGE || environment.scheduler().isCongested()) {
+        return false;
+      }
+      hedgeCredit -= CALLS_PER_HEDGE;
+      hedgedCallCount++;
+      return true;
+    }
+
+    @Override
+    public void recordEnd() {
       runningCount--;
       Bundle waiting = openBundle;
       if (waiting != null && awaitsRunningBundle) {
@@ -155,6 +176,10 @@ public final class QueryBundler {
   private long bundledReadCount;
   private long forwardedReadCount;
   private long deferredPartCount;
+  private long hedgedCallCount;
+
+  /** Each call earns 1, and a hedge costs {@link #CALLS_PER_HEDGE}. */
+  private int hedgeCredit;
 
   /** {@code siteClient} has no restriction; each read carries its own. */
   public QueryBundler(SiteClient siteClient) {
@@ -231,13 +256,12 @@ public final class QueryBundler {
   }
 
   public Statistics getStatistics() {
-    return new Statistics(bundleCount, bundledReadCount, forwardedReadCount, deferredPartCount);
+    return new Statistics(
+        bundleCount, bundledReadCount, forwardedReadCount, deferredPartCount, hedgedCallCount);
   }
 
   private boolean isEnabled() {
-    return selector.hasLayout()
-        && selector.isLargeSite()
-        && environment.isSiteAtLeast(FormatVersion.V6);
+    return selector.isLargeSite() && environment.isSiteAtLeast(FormatVersion.V6);
   }
 
   /** A read that must fail for want of a majority does so at once, by itself. */

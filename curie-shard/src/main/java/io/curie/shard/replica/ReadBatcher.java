@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -104,18 +105,44 @@ public final class ReadBatcher {
     }
 
     @Override
+    public boolean acceptsSuffix() {
+      return minEpoch < Partition.CURRENT_RECORDS && isLargeSite.getAsBoolean();
+    }
+
+    @Override
+    public void onRoundLate(long round, BitSet partitions) {
+      for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
+        int partition = id;
+        Partition replica = monitor.findUsableReplica(partition);
+        if (replica != null) {
+          replica.awaitRecentState(
+              round,
+              minEpoch,
+              () -> {
+                if (pending.get(partition)) {
+                  recordFreshness(partition, replica, Freshness.RECENT);
+                  finishTrigger.run();
+                }
+              });
+        }
+      }
+    }
+
+    @Override
     public void onRoundEnded(long round, BitSet partitions, BitSet unchangedPartitions) {
       var changed = (BitSet) partitions.clone();
       changed.andNot(unchangedPartitions);
       FreshnessSet cached = cache.refreshResults(minEpoch, changed);
-      var selected = (BitSet) partitions.clone();
+      var unconfirmed = (BitSet) partitions.clone();
+      unconfirmed.and(pending); // A suffix may have confirmed the others.
+      var selected = (BitSet) unconfirmed.clone();
       selected.and(cached.readable);
       if (replicas.replicasVersion != cache.getReplicasVersion()) {
         selected.clear();
       }
       replicas.results.addAll(cached, selected);
       pending.andNot(selected);
-      selected.xor(partitions);
+      selected.xor(unconfirmed);
       for (int id = selected.nextSetBit(0); id >= 0; id = selected.nextSetBit(id + 1)) {
         pollPartition(round, id, cached);
       }
@@ -139,8 +166,10 @@ public final class ReadBatcher {
           round,
           minEpoch,
           result -> {
-            recordFreshness(partition, replica, result);
-            finishTrigger.run();
+            if (pending.get(partition)) {
+              recordFreshness(partition, replica, result);
+              finishTrigger.run();
+            }
           });
     }
 
@@ -235,6 +264,7 @@ public final class ReadBatcher {
   private final Clock clock;
   private final ReplicaMonitor monitor;
   private final BiConsumer<BitSet, RoundListener> roundStarter;
+  private final BooleanSupplier isLargeSite;
   private final int partitionCount;
   private final FreshnessCache cache;
   private final RenderQueue renderQueue;
@@ -246,7 +276,9 @@ public final class ReadBatcher {
   public ReadBatcher(
       Environment environment,
       ReplicaMonitor monitor,
-      BiConsumer<BitSet, RoundListener> roundStarter) {
+      BiConsumer<BitSet, RoundListener> roundStarter,
+      BooleanSupplier isLargeSite) {
+    this.isLargeSite = isLargeSite;
     this.roundStarter = roundStarter;
     this.monitor = monitor;
     scheduler = environment.scheduler();

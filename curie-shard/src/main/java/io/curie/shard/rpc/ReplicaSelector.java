@@ -281,7 +281,7 @@ public final class ReplicaSelector {
 
   /** In a smaller site, two nodes cover all partitions, so reads have little to share. */
   public boolean isLargeSite() {
-    return getNodeCount() >= environment.tuning().largeSiteNodeCount();
+    return hasLayout() && getNodeCount() >= environment.tuning().largeSiteNodeCount();
   }
 
   public int getNodeCount() {

@@ -163,6 +163,35 @@ public final class Scatter<R extends ReplicaReply> {
         .startCall(assignment);
   }
 
+  /**
+   * Like {@link #start}, for the partitions of {@code slow}, but asks other shards first, and
+   * reports no failure.
+   */
+  public static <R extends ReplicaReply> void startElsewhere(
+      SiteClient siteClient,
+      Assignment slow,
+      Class<R> replyType,
+      Function<BitSet, ReplicaRequest> requestFactory,
+      Consumer<List<Part<R>>> onSuccess) {
+    List<Part<R>> parts = new ArrayList<>();
+    PartConsumer<R> onPart =
+        part -> {
+          parts.add(part);
+          return null;
+        };
+    var scatter =
+        new Scatter<>(
+            siteClient,
+            slow.partitions(),
+            replyType,
+            requestFactory,
+            onPart,
+            () -> onSuccess.accept(parts),
+            _ -> {});
+    scatter.excluded.computeIfAbsent(slow.shard(), _ -> new BitSet()).or(slow.partitions());
+    scatter.dispatch(slow.partitions());
+  }
+
   /** Starts a read of one partition. */
   public static <R extends ReplicaReply> void start(
       SiteClient siteClient,
