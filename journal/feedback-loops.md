@@ -26,3 +26,14 @@ Each page without an epoch grant then read the record of each of its hits: 6,000
 
 Now the partition counts up to 4,096 staged deltas again, and a page with more than 16 uncertain hits waits for the current epoch instead of reading them. On two sites of one node, that lowered the p99 of pages during a heal from 6,681 to 370 ms.
 The first version did not count again after a restart, which left the same state for the rest of a split.
+
+## Other costs of that kind
+
+These were found by reading the code, and were not measured.
+
+| Cost | Why it stays |
+| --- | --- |
+| A query's hit with a pending change scans the hashes of its partition's staged deltas, and the masks of its key's loaded ones. | The scan ends at 16,384 hashes for each origin, and a hot key's first get merges its deltas. |
+| Each batch of a scan lists all unmerged keys of its partition's admission. | It lasts only while that partition merges, and the registry's mix has no scans. |
+| An erasure's status may read all staged deltas of the key's partition. | Only an administrator asks for it. |
+| The Java client visits all its unanswered requests every 25 ms. | Its limit on requests in flight bounds that. |

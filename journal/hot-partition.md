@@ -37,4 +37,4 @@ each partition that was ever hot would keep 4 MiB, and the replay after a short 
 
 The commit "Try sending the reads of hot partitions to all nodes" lets the Java client send those reads to any node, which forwards them to the replica in its row. The topology
 names only leaders, and clients of 0.1.0 reject a longer one. On 40 nodes at 150,000 operations a second, the median of the clients' p99 per 10 s was 178, 115 and 322 ms for writes, reads
-and pages in 3 minutes without it, and 180, 118 and 335 ms in the next minute with it. It was reverted.
+and pages in 3 minutes without it, and 180, 118 and 335 ms in the next minute with it. It was reverted. A [defect](feedback-loops.md) probably hid the gain, and those gets now [go to the followers](hot-keys.md).

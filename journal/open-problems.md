@@ -187,16 +187,17 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Large sites
 
-- 5 x 40 nodes [did not hold the peak](five-sites-of-40.md#what-remains). Why their shards were 65% busy at 300,000 operations/s is unknown, and the comparison after the kills did not finish. 750,000/s was not tried on warm nodes with the fixes.
+- 5 x 40 nodes [did not hold the peak](five-sites-of-40.md#what-remains). The [site run](site-run.md) has since found causes, but its script has run only on one machine, and whether two writing sites outlast the measured one is an extrapolation. The comparison after the kills did not finish. 750,000/s was not tried on warm nodes with the fixes.
 - A site of 105 nodes collapsed from cold. The [causes that we found](overloaded-large-site.md) are changed, but no site of over 40 nodes has run since.
 - The [collapse under overload](bugs/overload-collapses-site.md) is fixed in the simulator, with up to 24 nodes. No site of separate machines has run with that fix. A long overload still ends in a catch-up, which adds load in every site.
 - The comparison of 5 x 40 nodes that had not ended after 229 s was [not reproduced](overload-of-simulated-sites.md#slower-machines). In the simulator, `verify` ends after an overload.
-- Beside two [extremely slow replicas](bugs/two-slow-replicas-stall-site.md) of one partition, a site's lag still reaches 19 s during their checkpoints. The reads of the hottest key are not spread.
+- Beside two [extremely slow replicas](bugs/two-slow-replicas-stall-site.md) of one partition, a site's lag still reaches 19 s during their checkpoints.
 - Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request [double from 9 to 40 nodes](large-sites.md#cost-by-site-size), and grow another 1.7x to 100.
 - With 256 partitions at saturation, remote visibility had a [p99 of up to 1.0 s](stream-cost.md#results). Epochs were shortened afterward, but not measured again on processes.
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
 - The fix for [scrapes that deposed coordinators](large-sites.md#scrapes-deposed-the-coordinators) was tried on one machine only. 5 of the 62 changes at 5 x 40 had another cause.
+- Each batch of a scan lists all unmerged keys of its partition's admission, so [its cost grows with the lag](feedback-loops.md#other-costs-of-that-kind).
 - With several processes, `curie bench` checks the 256 hottest cases only weakly.
 
 ## Checks on separate machines

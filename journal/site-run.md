@@ -16,13 +16,15 @@ They ran on ebdf0299, with one site of 40 virtual machines of 4 cores and four s
 | And hot gets at followers, longer grants and admissions without a time limit | 190% to 280% |
 | Upper bound: every query on one shard | 280% or more |
 
-That set-up reproduced the limit of the full run for 6.3 core-hours a minute, against 17. It taught these rules:
+That set-up reproduced the limit of the full run for 6.3 core-hours a minute, against 17. It taught the rules below.
 
 - **A shard's busy share says little.** It is wall time. At 40% the median shard was 51% busy, ran for 34% of the time and waited for a core for 35%, and five times the load made only 1.4 times the frames. Hypervisors stole 0.45 of 4 cores on average, and up to 2.4.
   So the nodes now export their shards' running and waiting times and the machine's stolen time, and each step reports them.
 - **A ramp must end at its first overload.** The backlog and its catch-up spoiled the next 30 s.
 - **Cold JVMs need a slow start.** A first step of 40% failed 13% of the requests in the next one.
 - **Steal time moves between machines,** so selecting machines does not remove it. Repeated ramps differed by one step of 25%.
+
+Three shards on 4 cores held no more than two, with 9% more CPU and a third more messages. A minimum loop period, fixed weights, larger send windows and 240 partitions gained nothing; the last raised the lag to 3 to 5 s.
 
 ## The writing sites
 
