@@ -30,6 +30,12 @@ In the scenario *link*, with five sites, the p99 of the visibility is 1.2 s.
 After 1 s it gave up and appended an entry, whose commit the next attempt awaited in vain. The partition took no write and released no epoch meanwhile.
 A transfer now waits up to 8 s longer while only that commit is missing. In the scenario *sync*, the lag rose by a second each second; now it is 10 s at the onset, and then 3 to 5 s.
 
+**The wrong guess was half right.** On real processes, an evacuation then left one partition without a leader for 35 to 40 s, in three runs of three. The simulator had not shown it.
+During a move the group has four voters, two fast and two slow. A vote of a slow one took up to 4 s, but the fast voter that had voted at once timed out after 0.4 s, since only a candidate's timeout backs off. The two fast ones then ended each other's elections in turn.
+
+- A candidate now repeats its request on every tick to those who have granted it, which restarts their timeouts, for up to 8 s. Groups of three are unaffected. Answering only a voter's pre-vote that way left a race of one round trip.
+- The preferred replica gets the leadership only after the move has removed its fourth voter, when the election needs no slow vote.
+
 ## An outage during a heal
 
 [Connected sites](catch-up-rounds.md) admit a lagging origin's stream only as far as each of them has staged it. Whether an origin lagged was judged by the live updates alone.

@@ -109,12 +109,31 @@ final class Candidate implements Role {
             && answerCount >= Math.min(quorumSize + 1, membership.voters().size()));
   }
 
+  /**
+   * Repeats the request to the voters that have granted it, which restarts their timeouts while the
+   * other votes await slow syncs. Two fast voters of four would end each other's elections in turn.
+   */
+  private void postponeSupporters() {
+    if (isPreVote() || getAgeTicks() >= Timeouts.MAX_SLOW_SYNC_TICKS) {
+      return;
+    }
+    Membership membership = local.getMembership();
+    for (int voter : membership.voters()) {
+      if (voter != local.node
+          && votes.get(voter) == Vote.GRANTED
+          && !membership.isMajority(local.node, voter)) {
+        local.send(voter, request);
+      }
+    }
+  }
+
   private long countVotes(Vote vote) {
     return local.getMembership().voters().stream().filter(node -> votes.get(node) == vote).count();
   }
 
   @Override
   public boolean tick() {
+    (election == null ? this : election).postponeSupporters();
     return local.isHardStateDurable() && ++elapsedTicks >= timeoutTicks;
   }
 

@@ -248,8 +248,7 @@ public final class Leader implements Role {
     }
     if (transferTarget != null) {
       isTimeoutNowDue = true;
-      if (awaitsOnlyCommit(transferTarget)
-          && transferCommitTicks < Timeouts.MAX_TRANSFER_COMMIT_TICKS) {
+      if (awaitsOnlyCommit(transferTarget) && transferCommitTicks < Timeouts.MAX_SLOW_SYNC_TICKS) {
         transferCommitTicks++;
       } else if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
         transferTarget = null;

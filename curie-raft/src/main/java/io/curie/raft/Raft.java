@@ -346,6 +346,8 @@ public final class Raft {
       becomeFollower(NO_NODE);
       local.votedTerm = state.term();
       local.send(sender, new VoteReply(state.term(), false, local.getGrant()));
+    } else if (state.votedFor() == sender && getLeaderNode() == NO_NODE) {
+      becomeFollower(NO_NODE); // The candidate still awaits other votes.
     }
   }
 

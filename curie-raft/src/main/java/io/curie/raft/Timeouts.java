@@ -29,8 +29,8 @@ final class Timeouts {
   /** That backoff ends after 15 s without a stall. */
   static final int BACKOFF_RESET_TICKS = 300;
 
-  /** A transfer waits this much longer for the commit of its last entry. */
-  static final int MAX_TRANSFER_COMMIT_TICKS = MAX_RESPONSE_BACKOFF * RESPONSE_TICKS;
+  /** A transfer waits this long for a commit, and a candidate for votes, that slow disks delay. */
+  static final int MAX_SLOW_SYNC_TICKS = MAX_RESPONSE_BACKOFF * RESPONSE_TICKS;
 
   private Timeouts() {}
 }

@@ -61,6 +61,16 @@ final class EvacuationTest {
   }
 
   @Test
+  void refusedDrainNamesTheEvacuation() {
+    startSite(4);
+    slowDownLogs(0);
+    writeForSeconds(66);
+
+    assertThat(operator.call("node.drain", Map.of("id", 1)).toString())
+        .contains("add a node first, or cancel the drain of the slow node 0");
+  }
+
+  @Test
   void onlyNodeOfItsZoneKeepsItsReplicas() {
     startSite(4);
     slowDownLogs(1);

@@ -158,10 +158,16 @@ final class NodeOperations {
     }
     remaining.remove(nodeId);
     if (remaining.size() < Placement.REPLICA_COUNT) {
+      String alternative =
+          layout.evacuations().stream()
+              .filter(evacuation -> !evacuation.isCanceled() && evacuation.nodeId() != nodeId)
+              .map(evacuation -> ", or cancel the drain of the slow node " + evacuation.nodeId())
+              .findFirst()
+              .orElse("");
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
-          "%s node %d would leave %d nodes, fewer than %d; add a node first"
-              .formatted(action, nodeId, remaining.size(), Placement.REPLICA_COUNT));
+          "%s node %d would leave %d nodes, fewer than %d; add a node first%s"
+              .formatted(action, nodeId, remaining.size(), Placement.REPLICA_COUNT, alternative));
     }
   }
 

@@ -124,9 +124,11 @@ public final class LeaderBalancer {
   /** Transfers {@code partition} to {@code nodeId} if that is its preferred, caught-up replica. */
   public void grantLeadership(int partition, int nodeId) {
     Group<?> group = host.getGroup(partition);
-    // A new leader would start the transfer again.
+    // A new leader would start a state transfer again. While a voter has yet to leave, the election
+    // would need its vote or another's, and those may be the slow nodes that the move replaces.
     if (group != null
         && group.isLeader()
+        && group.getMembership().voters().size() <= Placement.REPLICA_COUNT
         && getPreferredNode(partition) == nodeId
         && !host.isSendingTransfer(partition)) {
       group.transferLeadership(nodeId);
