@@ -8,6 +8,7 @@
 - **Rejected.** A frame for each batch: a batch is often one event, which does not compress. A quota that refuses a token's requests: it would stop ordinary use. Files by credential from the start: scripts take all but the newest `audit-*` for final.
   A first version held only the responses, and still left 10 applied writes without an event in three kills.
 - **Limits.** A power failure loses what the kernel had not written. The events of repairs during a failure of the log are only in memory. The keys of one backup still evict those of another from `admin-keys-*`.
+  Since 0.4.0 the open files are synced once a second in the background, and a stop saves the events in memory beside the journal. A sync before each answer would still add one to every read.
 - **Cost.** A node with an unwritable log serves no client's records. One node and its client on three cores of a busy machine ran `curie bench --workload registry --records 10000 --concurrency 256 --extra-rates 3000:10`, twice for 10 s:
 
 | | Before | After |

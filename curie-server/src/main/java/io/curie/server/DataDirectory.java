@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write
  * audit/
- * audit-journal-shardN  the newest audit events
+ * audit-journal-*       the newest audit events
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {

@@ -33,6 +33,8 @@ final class AuditFiles {
   private final long maxFileBytes;
   private final Executor syncExecutor;
   private @Nullable FileChannel file;
+  private boolean hasUnsyncedFrame;
+  private volatile boolean isSyncPending;
 
   AuditFiles(Path directory, String prefix, long maxFileBytes, Executor syncExecutor) {
     this.syncExecutor = syncExecutor;
@@ -79,7 +81,27 @@ final class AuditFiles {
       }
       throw e;
     }
+    hasUnsyncedFrame = true;
     return frame.limit();
+  }
+
+  /** Syncs the open file in the background, unless the previous request is still pending. */
+  void requestSync() {
+    FileChannel output = file;
+    if (output == null || !hasUnsyncedFrame || isSyncPending) {
+      return;
+    }
+    hasUnsyncedFrame = false;
+    isSyncPending = true;
+    syncExecutor.execute(
+        () -> {
+          try {
+            output.force(false);
+          } catch (IOException e) {
+            LOG.error("syncing an audit file failed: {}", e.toString());
+          }
+          isSyncPending = false;
+        });
   }
 
   private void syncDirectory() {

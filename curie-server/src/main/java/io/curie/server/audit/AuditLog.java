@@ -42,6 +42,9 @@ public final class AuditLog implements AutoCloseable {
   /** A running write is recorded within two periods. */
   private static final Duration FLUSH_PERIOD = Duration.ofMillis(125);
 
+  /** Bounds what a power failure loses. No request waits for a sync. */
+  private static final Duration SYNC_PERIOD = Duration.ofSeconds(1);
+
   private static final int FILES_PER_BUDGET = 16;
 
   /** The keys of backups and restores displace at most one of this many parts of the budget. */
@@ -72,6 +75,8 @@ public final class AuditLog implements AutoCloseable {
   private final Path directory;
   private final AuditFiles eventFiles;
   private final AuditFiles transferFiles;
+  private final SpillFile spilledEvents;
+  private final SpillFile spilledTransfers;
   private final long retainedBytes;
   private final long maxCleanupLagBytes;
   private final Counter lostEvents;
@@ -116,6 +121,8 @@ public final class AuditLog implements AutoCloseable {
     eventFiles = new AuditFiles(directory, "audit", maxFileBytes, maintainer);
     transferFiles = new AuditFiles(directory, "admin-keys", maxFileBytes, maintainer);
     this.journalPrefix = journalPrefix;
+    spilledEvents = new SpillFile(Path.of(journalPrefix + "-unwritten"));
+    spilledTransfers = new SpillFile(Path.of(journalPrefix + "-unwritten-keys"));
     journalBytes = Math.clamp(maxFileBytes, 1, MAX_JOURNAL_BYTES);
     targetFrameBytes = Math.min(MAX_FRAME_BYTES, maxFileBytes / MIN_FRAMES_PER_FILE);
     this.directory = directory;
@@ -137,6 +144,13 @@ public final class AuditLog implements AutoCloseable {
         .register(registry);
     var _ =
         writer.scheduleWithFixedDelay(this::retryWrites, 0, FLUSH_PERIOD.toMillis(), MILLISECONDS);
+    var _ =
+        writer.scheduleWithFixedDelay(this::requestSyncs, 0, SYNC_PERIOD.toMillis(), MILLISECONDS);
+  }
+
+  private void requestSyncs() {
+    eventFiles.requestSync();
+    transferFiles.requestSync();
   }
 
   /** Leaves space for the growth during a cleanup, and for the file that it copies. */
@@ -238,6 +252,10 @@ public final class AuditLog implements AutoCloseable {
         Files.delete(path);
       }
     }
+    writeFrame(transferFiles, spilledTransfers.readLines());
+    Files.deleteIfExists(spilledTransfers.path());
+    writeFrame(eventFiles, spilledEvents.readLines());
+    Files.deleteIfExists(spilledEvents.path());
   }
 
   private void writeBatch(Batch batch) throws IOException {
@@ -250,19 +268,23 @@ public final class AuditLog implements AutoCloseable {
     List<AuditEvent> events = batch.events();
     if (!events.isEmpty()) {
       if (!areTransfersWritten) {
-        writeFrame(
-            transferFiles,
-            encoder.encodeLines(events.stream().filter(AuditEvent::isTransfer).toList()));
+        writeFrame(transferFiles, encodeTransfers(events));
         areTransfersWritten = true;
       }
-      writeFrame(
-          eventFiles,
-          encoder.encodeLines(
-              Lists.transform(
-                  events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event)));
+      writeFrame(eventFiles, encodeEvents(events));
     }
     areTransfersWritten = false;
     queuedItemCount.addAndGet(-batch.itemCount());
+  }
+
+  private ByteBuf encodeTransfers(List<AuditEvent> events) {
+    return encoder.encodeLines(events.stream().filter(AuditEvent::isTransfer).toList());
+  }
+
+  /** Only counts the keys of transfers. */
+  private ByteBuf encodeEvents(List<AuditEvent> events) {
+    return encoder.encodeLines(
+        Lists.transform(events, event -> event.isTransfer() ? event.retainKeys(List.of()) : event));
   }
 
   private void markFailing(Exception cause) {
@@ -342,11 +364,17 @@ public final class AuditLog implements AutoCloseable {
 
   private void closeFiles() {
     retryWrites();
-    long unwrittenEventCount =
-        unwrittenBatches.stream().mapToLong(batch -> batch.events().size()).sum();
-    if (unwrittenEventCount > 0) {
-      lostEvents.inc(unwrittenEventCount);
-      LOG.error("{} audit events are lost, because the log cannot be written", unwrittenEventCount);
+    List<AuditEvent> events =
+        unwrittenBatches.stream().flatMap(batch -> batch.events().stream()).toList();
+    try {
+      spilledEvents.appendLines(encodeEvents(events));
+      spilledTransfers.appendLines(encodeTransfers(events));
+    } catch (IOException e) {
+      lostEvents.inc(events.size());
+      LOG.error(
+          "up to {} audit events are lost, because the log cannot be written: {}",
+          events.size(),
+          e.toString());
     }
     eventFiles.closeFile();
     transferFiles.closeFile();

@@ -31,10 +31,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -310,7 +312,9 @@ public final class AuditLogTest {
     }
     openLog(Files.createDirectory(missingDirectory)).close();
 
-    assertThat(readLines(missingDirectory)).map(AuditLogTest::getKey).containsExactly("repair");
+    assertThat(readLines(missingDirectory))
+        .map(AuditLogTest::getKey)
+        .containsExactlyInAnyOrder("a", "repair");
   }
 
   @Test
@@ -480,8 +484,6 @@ public final class AuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "the events that a journal cannot take are only in memory while the log is unwritable")
   void eventOfARepairSurvivesAStopWhileTheLogIsUnwritable() throws Exception {
     Path missingDirectory = directory.resolve("missing");
     try (var log = openLog(missingDirectory)) {
@@ -489,9 +491,52 @@ public final class AuditLogTest {
       Polling.waitUntil("the log fails", Duration.ofSeconds(30), log::isFailing);
       appendAndWait(log, "repair");
     }
+    try (var log = openLog(missingDirectory)) {
+      appendAndWait(log, "second stop");
+    }
     openLog(Files.createDirectory(missingDirectory)).close();
+    openLog(missingDirectory).close();
 
-    assertThat(readLines(missingDirectory)).anyMatch(line -> line.contains("repair"));
+    assertThat(readLines(missingDirectory)).filteredOn(line -> line.contains("repair")).hasSize(1);
+    assertThat(readLines(missingDirectory)).anyMatch(line -> line.contains("second stop"));
+  }
+
+  @Test
+  @ExpectedToFail("the events that a journal cannot take are in memory until the stop")
+  void eventOfARepairSurvivesACrashWhileTheLogIsUnwritable() throws Exception {
+    try (var log = openLog(directory.resolve("missing"))) {
+      appendAndWait(log, "a");
+      Polling.waitUntil("the log fails", Duration.ofSeconds(30), log::isFailing);
+      appendAndWait(log, "repair");
+
+      // This log finds what a crash of the other one would leave.
+      openLog(directory).close();
+      assertThat(readLines(directory)).anyMatch(line -> line.contains("repair"));
+    }
+  }
+
+  @Test
+  void openFileIsSyncedPeriodically() throws Exception {
+    var isSynced = new AtomicBoolean();
+    try (var recording = new RecordingStream();
+        var log = openLog(directory)) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent(
+          event -> {
+            String path = event.getString("path");
+            if (path != null && path.startsWith(directory.resolve("audit-").toString())) {
+              isSynced.set(true);
+            }
+          });
+      recording.startAsync();
+
+      Polling.waitUntil(
+          "the file is synced",
+          Duration.ofSeconds(60),
+          () -> isSynced.get() || !appendAndWait(log, "a"));
+
+      assertThat(isSynced).isTrue();
+    }
   }
 
   @Test
