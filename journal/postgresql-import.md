@@ -19,6 +19,8 @@ Commons CSV splits both formats. Its own `POSTGRESQL_TEXT` is not used: it resol
 `PostgresqlImportTest` starts a real server, and fills 400 rows with seeded strings of quotes, backslashes, line ends, braces, formulas and markers, also inside arrays. It compares the imported records with the
 server's own `to_jsonb` of each row, in both formats, and again after a round trip through the file of rejected rows. The CSV reader's records and errors for 64 variants of an ordinary file, as spreadsheets save it, are the same before and after.
 
+Importing 200,000 rows of seven columns into one node, with the command on two cores of a busy machine, took 10.3 and 11.5 s as plain CSV, 10.0 and 9.3 s as `postgresql-csv`, and 10.0 and 9.6 s as `postgresql-text`.
+
 ## URLs
 
 `curie backup create s3://bucket/path` exited with 0, and wrote patient data to the local directory `s3:/`. One converter now parses every path argument of every command, and the node's `data_directory`.

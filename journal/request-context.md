@@ -27,5 +27,5 @@ The shared originals were unrestricted, so forgetting the copy also compiled.
 - An executor takes the request's `RecordRenderer` as an argument of each read.
 - The context derives a `Priority` from the kind of request. Nothing schedules by it yet.
 
-The server's call object implements `Caller`, so the context replaces the former callback and its two lambdas. A restricted request used to derive its cursor key, which takes a MAC and
+The server's call object implements `Caller`, so the context replaces the former callback and its two lambdas. By their fields, these objects take 120 bytes a request instead of 128; no time was measured. A restricted request used to derive its cursor key, which takes a MAC and
 a cipher, even for a get or a write. The context derives it on first use. No message or stored format changed.
