@@ -62,6 +62,14 @@ final class RevertModel {
         && jobWrites.stream().anyMatch(write -> !write.kind.isIncrement());
   }
 
+  /** Returns the sum of the increments of {@code job}, or of the users if that is null. */
+  long sumIncrements(@Nullable String job) {
+    return writes.stream()
+        .filter(write -> write.kind.isIncrement() && Objects.equals(write.job, job))
+        .mapToLong(Write::value)
+        .sum();
+  }
+
   /** Returns the values of {@code slot} after the revert. */
   Set<Long> listValues(String slot) {
     List<Write> units = new ArrayList<>();

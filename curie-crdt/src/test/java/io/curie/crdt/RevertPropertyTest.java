@@ -307,6 +307,9 @@ final class RevertPropertyTest {
      */
     boolean isLeftUnchanged;
 
+    private final List<String> changingJobs = new ArrayList<>();
+    private Set<Long> valuesBeforeReverts = Set.of();
+
     /** The sum of the increments and differences of all jobs. */
     private long jobIncrements;
 
@@ -412,7 +415,19 @@ final class RevertPropertyTest {
       Set<Long> values = listConvergedValues();
       if (!isLeftUnchanged) {
         assertThat(values).isEqualTo(expected);
+      } else if (changingJobs.isEmpty()) {
+        assertThat(values).isEqualTo(valuesBeforeReverts);
+      } else {
+        long undoneBits = model.sumIncrements(changingJobs.getFirst());
+        assertThat(values).allMatch(value -> value >= 0 && (value & undoneBits) == 0);
+        long usersBits = model.sumIncrements(null);
+        assertThat(combineBits(values) & usersBits)
+            .isEqualTo((combineBits(values) | combineBits(valuesBeforeReverts)) & usersBits);
       }
+    }
+
+    private static long combineBits(Set<Long> values) {
+      return values.stream().reduce(0L, (left, right) -> left | right);
     }
 
     /** Resets follow reverts too. A restored value may then stay, which the model does not tell. */
@@ -450,6 +465,8 @@ final class RevertPropertyTest {
 
     private void revertBothJobs(boolean isConcurrent) {
       isLeftUnchanged = false;
+      changingJobs.clear();
+      valuesBeforeReverts = listValues(cluster.sites.getFirst().read());
       revertIfWritten(0, JOBS.getFirst());
       revertIfWritten(isConcurrent ? 1 : 0, JOBS.getLast());
     }
@@ -458,6 +475,9 @@ final class RevertPropertyTest {
       HistoryReplica replica = cluster.sites.get(site);
       if (replica.hasWriteOf(name)) {
         RevertResult result = replica.revert(name);
+        if (result.isChanged()) {
+          changingJobs.add(name);
+        }
         isLeftUnchanged |=
             model.mixesJobsWithAForm() && !result.keptFields().isEmpty() && !result.isChanged();
         cluster.trace.add(
