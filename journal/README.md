@@ -150,6 +150,7 @@ Each file in [bugs/](bugs/) records a bug: who found it, how it showed, its caus
 | | [postgresql-comparison](postgresql-comparison.md) | Comparing one site with PostgreSQL and two synchronous standbys |
 | | [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's measurements between 0.1.0 and 0.3.0 |
 | Testing | [promise-check](promise-check.md) | Each promise of 0.3.0, and how it was checked independently |
+| | [promise-check-0.4.0](promise-check-0.4.0.md) | The independent runs against the changes of 0.4.0, and what they found |
 | | [fault-injection](fault-injection.md) | Delays and cuts on one machine, through a proxy |
 | | [fault-audit](fault-audit.md) | New variants of the fixed faults, and a review of the changed tests |
 | | [suspected-recovery-bugs](suspected-recovery-bugs.md) | What became of eight suspected bugs |
