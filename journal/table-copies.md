@@ -25,6 +25,8 @@ A copied row wraps the original entry with its site's name. It sorts after the t
 | One more row lists the record's values with their old dots | Hiding copied entries from restricted tokens | Such a token sees an entry only if dots prove that the record was in its region. That row continues the proof across the copy. |
 | No revert of copied jobs | Renaming the dots in each entry | Floors, subtractions and resolutions name dots too, and so would need the source's runs. |
 
+On a busy machine, with two sites of three nodes, the old command copied 35,000 records of 600 bytes in 15 s. The new one took the same time, with 40,001 history entries.
+
 ## Erasures
 
 An erasure belongs to a name and a key, and outlasts a drop. Repeating every erasure in every copy [has destroyed an unrelated record](bugs/erasure-destroys-unrelated-record.md) before.

@@ -67,8 +67,9 @@ final class TableCopyTest extends TransferFixture {
     executeAll(
         "table create moved --no-require-context --history-days 30",
         "update moved erased --set name=Ann",
+        "verify --wait 60",
         "update moved k --set name=Bob -s " + site,
-        "verify");
+        "verify --wait 60");
     client.getTable("moved").erase("erased");
     Path backups = createBackup("moved");
 
@@ -115,7 +116,7 @@ final class TableCopyTest extends TransferFixture {
     copyTable("cases2", "cases3");
 
     assertThat(readHistory(client, "cases3", "k")).isEqualTo(extended);
-    executeAll("verify");
+    executeAll("verify --wait 60");
     assertThat(
             execute("history cases3 k -s " + cluster.describe().sites().getLast().name()).output())
         .isEqualTo(execute("history cases2 k").output());

@@ -15,6 +15,7 @@ import io.curie.crdt.RevertPlanner;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -110,6 +111,10 @@ public final class TableRestore {
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
     Catalog catalog = BackupCatalog.readCatalog(directory, manifest);
+    if (site.send(ApiRequest.getStatus()).path("format_version").asInt() < FormatVersion.V6) {
+      throw new IOException(
+          "the site has not confirmed that all its nodes run release 0.4.0; upgrade them, or use the command of their release");
+    }
     // A salvage may lack the definition.
     source = catalog.findTable(sourceTable);
     backupId = source == null ? null : manifest.id();
