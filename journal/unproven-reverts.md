@@ -31,6 +31,10 @@ Both branches of a rolled-back site use the same dots, so a third site's history
 That can include records which the inference got right. With a rollback or divergence in every round, and four records that jobs and users share, 5 of 8 simulated runs had such refusals. Jobs in the rolled-back site itself or after the rejoin, and records that no branch has edited, are reverted as before.
 A first version trusted the writes that no rejoin had renamed. But the rejoin of a diverged site keeps that site's own dots, so the history cannot tell it from a healthy one.
 
+An independent tester's simulation then subtracted a job's increment twice. Both branches had started a run of one counter at the same dot, and the planner lists a salvaged increment under its written name too.
+So it counted one branch's increments in the other's run. That needs no coincidence, since both branches continue from the same sequence: with one increment in each, a counter of 1,501 became 1,499 instead of 1,500.
+Such a record is refused too (`RolledBackRevertTest.revertLeavesACounterInWhichBothBranchesHaveUsedOneDot`).
+
 ## What a refusal cannot fix
 
 Three bugs remain, because the site that plans cannot see their cause:

@@ -220,9 +220,31 @@ final class JobHistory {
     findLostEntries();
   }
 
-  /** Returns whether it is unknown if a write of the job has observed an edit after a rollback. */
-  boolean hasAmbiguousOrder() {
-    return hasAmbiguousOrder;
+  /**
+   * Returns whether a rollback has left it unknown if a write of the job has observed an edit, or
+   * which increments a counter's run has.
+   */
+  boolean confusesBranches() {
+    return hasAmbiguousOrder || changesBySlot.values().stream().anyMatch(JobHistory::reusesRunName);
+  }
+
+  /** A run is named by its first dot, which each branch can have given another increment. */
+  private static boolean reusesRunName(List<Change> changes) {
+    Map<Dot, Integer> branchesByRun = new HashMap<>();
+    for (Change change : changes) {
+      if (!change.step.isAfterFork()) {
+        continue;
+      }
+      int branch = change.step.presentActor;
+      for (Entry entry : change.slot.listAdded()) {
+        if (entry.isTotal()
+            && Counters.isContinuable(entry)
+            && branchesByRun.computeIfAbsent(Counters.getRun(entry), _ -> branch) != branch) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static Role getRole(RecordedWrite write, String job) {

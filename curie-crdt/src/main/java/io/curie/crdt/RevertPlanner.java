@@ -146,11 +146,11 @@ public final class RevertPlanner {
       return fail(
           key, ErrorCode.NOT_FOUND, "the history of a write of the job has expired or was dropped");
     }
-    if (history.hasAmbiguousOrder()) {
+    if (history.confusesBranches()) {
       return fail(
           key,
           ErrorCode.PRECONDITION_FAILED,
-          "the record is not reverted: a rolled-back site has edited it, and it is unknown whether the job came later; correct it from its history");
+          "the record is not reverted: a rolled-back site has edited it, and its history does not tell the branches apart; correct it from its history");
     }
     var planner = new RevertPlanner(record, history, job);
     RevertPlan plan = planner.createPlan();

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The two branches of a rolled-back site reuse dots, but their writes are concurrent. */
 final class RolledBackRevertTest extends HistoryScenario {
@@ -114,6 +115,27 @@ final class RolledBackRevertTest extends HistoryScenario {
     assertThat(listRefusedKeys()).isEmpty();
 
     assertFields("corrected", Map.of("status", "closed", "count", 500, "result", "negative"));
+  }
+
+  /** The job's increment in one branch and a user's in the other start runs with one name. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revertLeavesACounterInWhichBothBranchesHaveUsedOneDot(boolean isJobSalvaged) {
+    startSitesWithRecords(2);
+    var image = sites.cluster.copySite(1);
+    write(1, "counter", isJobSalvaged ? null : JOB, Update.builder().increment("count", 1000));
+    sites.awaitConvergence();
+    sites.isolate(1);
+    sites.cluster.restoreSite(1, image);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    write(1, "counter", isJobSalvaged ? JOB : null, Update.builder().increment("count", 1));
+    rejoinSites(1);
+    awaitHistory(0, "counter");
+
+    List<String> refusedKeys = listRefusedKeys();
+
+    assertFields("counter", Map.of("status", "open", "count", 1501, "result", "positive"));
+    assertThat(refusedKeys).containsExactly("counter");
   }
 
   private List<String> listRefusedKeys() {
