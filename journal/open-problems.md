@@ -11,7 +11,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 - 20004093, at 23b5fa77 with a workload that was not yet committed, got `overloaded` from the change feed 13 s after the last fault. One replica was wiped, and another needed a state transfer. The leader spent 4 s on the wiped one first, which restores no majority, and a slow disk delayed the other. 0.3.1 has the same order. Refilling the intact replica first is left to try; there is no test.
 - 1149, on an unmerged build, once failed otherwise: the change feed answered `no_quorum` right after a retirement. That was not reproduced, and has no test.
 
-One seed fails a check of an answer. At dbc64725, 20010017 with `-DsiteOperationProbability=1 -Dreverts=true` salvages and rejoins a diverged site and its neighbor. A later revert then restores a counter that the job had unset, but subtracts one of the job's increments twice.
+One seed failed a check of an answer. At dbc64725, 20010017 with `-DsiteOperationProbability=1 -Dreverts=true` salvages and rejoins a diverged site and its neighbor. A later revert then restores a counter that the job had unset, but subtracts one of the job's increments twice. Both branches had used one name for a run, and a revert now [refuses such a record](unproven-reverts.md#diverged-sites). Reverting it exactly is left to try: the planner would have to keep the branches' increments apart.
 
 ## Weak tests
 
