@@ -122,6 +122,9 @@ public interface Group<R> {
   /** Returns whether this replica leads and {@code node} responds, has recovered and keeps up. */
   boolean isCaughtUp(int node);
 
+  /** Returns the member that is mostly the first to acknowledge this leader's entries, or -1. */
+  int getFastestFollower();
+
   /**
    * Returns how far the followers of this shard's leaders lag, from 0 to 100. At 100 they lack more
    * than the log retains, and need snapshots. Silent ones, and those that need one, do not count.

@@ -514,6 +514,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public int getFastestFollower() {
+    return leadership == null ? -1 : leadership.getFastestFollower();
+  }
+
+  @Override
   public int getFollowerLagPercent() {
     return followerLagPercent;
   }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Leader implements Role {
   private record ForwardedRead(int node, long requestRound, ReadRound round) {}
 
+  private static final int MAX_LEAD_COUNT = 32;
+
   private final LocalReplica local;
   private final ReadRounds reads;
   private final Queue<ForwardedRead> forwardedReads = new ArrayDeque<>();
@@ -34,6 +36,11 @@ public final class Leader implements Role {
 
   private long[] voterValues = new long[0];
   private long readyIndex;
+  private long maxMatchIndex;
+  private int fastestFollower = -1;
+
+  /** How much more often {@link #fastestFollower} has been first than the others together. */
+  private int fastestLeadCount;
 
   /** The last {@link CommitBound} of this term, or -1. */
   private long boundIndex = -1;
@@ -86,6 +93,13 @@ public final class Leader implements Role {
   public boolean isCaughtUp(int node) {
     Replicator replicator = findReplicator(node);
     return replicator == null ? node == local.node : replicator.isCaughtUp();
+  }
+
+  /**
+   * Returns the member that has lately most often been the first to acknowledge an index, or -1.
+   */
+  public int getFastestFollower() {
+    return fastestFollower;
   }
 
   /** Returns the other voters that can take over the leadership, now or once they have its log. */
@@ -195,6 +209,12 @@ public final class Leader implements Role {
     Replicator replicator = findReplicator(node);
     if (replicator != null) {
       replicator.onAppendReply(reply);
+      if (replicator.getMatchIndex() > maxMatchIndex) {
+        maxMatchIndex = replicator.getMatchIndex();
+        fastestFollower = fastestLeadCount == 0 ? node : fastestFollower;
+        fastestLeadCount =
+            Math.min(MAX_LEAD_COUNT, fastestLeadCount + (node == fastestFollower ? 1 : -1));
+      }
       advanceCommitIndex();
     }
   }

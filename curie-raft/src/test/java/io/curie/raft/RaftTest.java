@@ -90,6 +90,19 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void fastestFollowerIsTheOneThatMostlyAcknowledgesFirst() {
+    Leader leader = becomeLeader();
+    for (int firstNode : List.of(1, 2, 2, 2, 2, 1)) {
+      long index = leader.propose(new byte[] {1});
+      raft.flush();
+      acknowledge(firstNode, index, 0, false);
+      acknowledge(3 - firstNode, index, 0, false);
+    }
+
+    assertThat(leader.getFastestFollower()).isEqualTo(2);
+  }
+
+  @Test
   void transferWaitsForACommitThatSlowDisksDelay() {
     Leader leader = becomeLeader();
     acknowledge(1, 1, 0, false);

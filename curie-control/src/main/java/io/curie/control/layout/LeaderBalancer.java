@@ -150,11 +150,15 @@ public final class LeaderBalancer {
         if (group.isLeader() && !isKept) {
           // A voter that is leaving would hand the leadership back.
           List<Integer> targets = directory.getLayout().getReplicas(group.getId());
-          transferToAny(
-              group,
+          List<Integer> nodeIds =
               listOtherVoters(group, weightPercent + 1).stream()
                   .filter(nodeId -> targets.contains(nodeId) && !hasLedSlowly(group, nodeId))
-                  .toList());
+                  .toList();
+          // The other follower may be slow too, and a busy partition would overload it.
+          int fastestNode = group.getFastestFollower();
+          boolean needsFastest =
+              busyReplicas.isBusy(group.getId()) && nodeIds.contains(fastestNode);
+          transferToAny(group, needsFastest ? List.of(fastestNode) : nodeIds);
           shedCount += group.isLeader() ? 0 : 1;
         }
       }
