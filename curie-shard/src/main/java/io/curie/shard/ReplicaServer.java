@@ -78,7 +78,8 @@ record ReplicaServer(
       case ReplicaRequest.ReadPage read -> queries.readPage(read, renderer, call);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, renderer, call);
       case ReplicaRequest.FindRecord find -> queries.findRecord(find, call);
-      case ReplicaRequest.CountSite count -> counter.countSite(count, call::isCancelled, call);
+      case ReplicaRequest.CountSite count ->
+          counter.countSite(count, Restriction.NONE, call::isCancelled, call);
       case ReplicaRequest.ReadBundle bundle -> bundles.readBundle(bundle, renderer, call);
       case ReplicaRequest.JoinBundle join -> bundler.joinBundle(join, call);
       case ReplicaRequest.ReportQueryLoad report -> call.accept(bundler.planTurns(report));
@@ -124,6 +125,8 @@ record ReplicaServer(
       case ReplicaRequest.ReadRecords read -> records.readRecords(read, limited, call);
       case ReplicaRequest.ReadPage read -> queries.readPage(read, limited, call);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, limited, call);
+      case ReplicaRequest.CountSite count ->
+          counter.countSite(count, restricted.restriction(), call::isCancelled, call);
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, limited, call);
       case ReplicaRequest.PreviewImports preview when !restricted.restriction().hidesFields() ->
           records.previewImports(preview, limited, call);

@@ -45,11 +45,7 @@ final class QueryBundleTest {
   /** Enough for turns, which start at about three reads each. */
   private static final int BUSY_LOOKUPS_PER_MILLI = 4;
 
-  private static final LocalCaller EVEN_WARD_CALLER =
-      LocalCaller.NODE.withRestriction(
-          new Restriction(
-              List.of(new Restriction.Limit(FieldPath.of("ward"), List.of(Value.of(0)))),
-              List.of()));
+  private static final LocalCaller EVEN_WARD_CALLER = createWardCaller(0);
 
   private final FakeSite site = new FakeSite(NODE_COUNT, 1, 90, 1);
 
@@ -301,6 +297,28 @@ final class QueryBundleTest {
   }
 
   @Test
+  void onlyCountsWithEqualRestrictionsShareAResult() {
+    var count = new Request.Count(TABLE, INDEX, Where.ALL.andRange(FIELD, 0, 5), null);
+    List<LocalCaller> callers = List.of(LocalCaller.NODE, EVEN_WARD_CALLER, createWardCaller(1));
+
+    for (int gateway : List.of(0, 0, 1, 2, 3)) {
+      site.callCount = 0;
+      List<Response> responses = new ArrayList<>();
+      for (LocalCaller caller : callers) {
+        site.getRouter(gateway).submit(count, caller, responses::add);
+        site.runFor(Duration.ofMillis(50));
+      }
+
+      assertThat(responses)
+          .map(response -> ((Response.Counts) response).count())
+          .containsExactly(5L, 3L, 2L);
+      if (gateway > 0) {
+        assertThat(site.callCount).isLessThanOrEqualTo(callers.size());
+      }
+    }
+  }
+
+  @Test
   void cursorOfARestrictedTokenHasOneLengthWhateverItsHiddenMatches() {
     site.putIndex("by_visit", FIELD, "day");
     for (int day = 0; day < 2; day++) {
@@ -481,6 +499,11 @@ final class QueryBundleTest {
 
   private static Request.Query createLookup(Object value) {
     return new Request.Query(TABLE, INDEX, Where.equal(FIELD, value), Order.ANY, 99, null, null);
+  }
+
+  private static LocalCaller createWardCaller(int ward) {
+    var limit = new Restriction.Limit(FieldPath.of("ward"), List.of(Value.of(ward)));
+    return LocalCaller.NODE.withRestriction(new Restriction(List.of(limit), List.of()));
   }
 
   private static Request.Count createCount(Object value) {

@@ -3,7 +3,9 @@ package io.curie.simulator;
 import static io.curie.simulator.Schema.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.Restriction;
+import io.curie.protocol.Condition;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.GetQuerySchedule;
 import io.curie.protocol.Order;
@@ -31,6 +33,8 @@ import java.util.stream.IntStream;
 final class RegistryLoad {
   private static final String POSTCODE_INDEX = "by_postcode_state";
   private static final String PATIENT_INDEX = "by_patient";
+  private static final String NAME_INDEX = "by_name";
+  private static final String FOLDED_NAME = "name.$fold1";
   private static final int REMOTE_SITE_COUNT = 4;
   private static final int PAUSING_NODE = 6;
   private static final int CLIENT_COUNT = 8;
@@ -74,6 +78,8 @@ final class RegistryLoad {
     LATER_PAGES,
     /** Lookups name five patients. */
     IN_LISTS,
+    /** Lookups search a postcode for a similar name, and return the names. */
+    NAME_SEARCHES,
     /** Lookups are replaced by multi-gets of ten keys. */
     MULTI_GETS,
     /** Each count has a random range of postcodes, and groups by postcode. */
@@ -132,6 +138,13 @@ final class RegistryLoad {
     cluster.awaitResponses();
     laterPages.clear();
     variant = newVariant;
+    if (variant == Variant.NAME_SEARCHES) {
+      cluster.call(
+          0,
+          new Request.PutIndex(
+              TABLE, NAME_INDEX, FieldPath.parseAll(List.of("postcode", FOLDED_NAME))));
+      events.runFor(Duration.ofSeconds(3));
+    }
     topologies.set(0, (Topology) cluster.call(0, new Request.GetTopology()));
     rotations.clear();
     for (int client = 0; client < CLIENT_COUNT; client++) {
@@ -238,6 +251,16 @@ final class RegistryLoad {
               PATIENT_INDEX,
               Where.ALL.andIn("patient", IntStream.range(patient, patient + 5).boxed().toList()),
               Order.ANY);
+      case NAME_SEARCHES ->
+          new Request.Query(
+              TABLE,
+              NAME_INDEX,
+              Where.equal("postcode", drawPostcode())
+                  .and(FOLDED_NAME, new Condition.Similar(getName(patient) + "e", 1)),
+              Order.ANY,
+              PAGE_SIZE,
+              null,
+              List.of(FieldPath.of("name")));
       case MULTI_GETS ->
           new Request.MultiGet(
               TABLE,
@@ -309,7 +332,8 @@ final class RegistryLoad {
         Update.builder()
             .set("postcode", drawPostcode())
             .set("state", random.nextInt(5))
-            .set("patient", id / 2));
+            .set("patient", id / 2)
+            .set("name", getName(id / 2)));
   }
 
   private void updateCase(int site, int id, Update.Builder update) {
@@ -375,6 +399,11 @@ final class RegistryLoad {
 
   private static Request createQuery(String index, Where where, Order order) {
     return new Request.Query(TABLE, index, where, order, PAGE_SIZE, null, null);
+  }
+
+  /** Returns one of 1,000 names, which mostly differ by several edits. */
+  private static String getName(int patient) {
+    return Integer.toString(Hashing.murmur3_32_fixed().hashInt(patient % 1000).asInt() >>> 1, 36);
   }
 
   private static String getKey(int id) {

@@ -3,6 +3,7 @@ package io.curie.shard.query;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SnapshotIdCodec;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.Restriction;
 import io.curie.crdt.TermGroups;
 import io.curie.partition.Partition;
 import io.curie.protocol.ByteReader;
@@ -236,11 +237,11 @@ public final class QueryService {
         reply -> callback.accept(createResponse(query, request.topCount(), reply));
     Bound bound = selectBound(context);
     SiteClient client = context.createCancellableClient();
+    Restriction restriction = seesAllRecords(context) ? Restriction.NONE : client.restriction();
     bundler.recordQuery();
     if (!context.allowsStaleness()
         || !selector.isLargeSite()
-        || !seesAllRecords(context)
-        || !counter.recordRequest(query)) {
+        || !counter.recordRequest(query, restriction)) {
       counter.count(client, query, bound, onReply);
       return;
     }
@@ -250,7 +251,10 @@ public final class QueryService {
             counter.count(client, query, bound, onReply);
           } else {
             counter.countShared(
-                new ReplicaRequest.CountSite(query, catchUpEpoch), client.isCancelled(), onReply);
+                new ReplicaRequest.CountSite(query, catchUpEpoch),
+                restriction,
+                client.isCancelled(),
+                onReply);
           }
         });
   }
@@ -297,7 +301,6 @@ public final class QueryService {
         : new Bound(Partition.CURRENT_EPOCH, snapshot.asOfMillis());
   }
 
-  /** Other requests can share only results that no restriction has filtered. */
   private static boolean seesAllRecords(RequestContext context) {
     return !context.getSiteClient().restriction().limitsRecords();
   }

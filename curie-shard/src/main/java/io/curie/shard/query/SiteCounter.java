@@ -4,8 +4,10 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.NumberSummary;
+import io.curie.crdt.Restriction;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.FormatVersion;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Where;
 import io.curie.records.GroupCounts;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sums the shards' counts. In a large site, gateways share the result of each count for up to
  * {@link SiteClient#MAX_STALENESS}: one shard, chosen by the count's hash, asks the others, and it
- * and the gateways cache the sum.
+ * and the gateways cache the sum. Only requests with equal restrictions share a result.
  */
 public final class SiteCounter {
   private static final int MAX_ENTRY_COUNT = 1024;
@@ -131,7 +133,10 @@ public final class SiteCounter {
    * Records a request for {@code query}, and returns whether to share its result. A simple count,
    * such as that of one patient, is cheaper in a bundle than a call for a result that nobody has.
    */
-  boolean recordRequest(CountQuery query) {
+  boolean recordRequest(CountQuery query, Restriction restriction) {
+    if (!restriction.isEmpty() && !siteClient.environment().isSiteAtLeast(FormatVersion.V6)) {
+      return false;
+    }
     Where where = query.where();
     int fixedFieldCount = where.countFixedFields(query.index().fields());
     if (fixedFieldCount == 0
@@ -142,6 +147,7 @@ public final class SiteCounter {
     }
     var writer = new ByteWriter(128);
     CountQueryCodec.encode(query, writer);
+    restriction.encode(writer);
     long hash =
         Hashing.farmHashFingerprint64().hashBytes(writer.array(), 0, writer.size()).asLong();
     int slot = Math.floorMod(hash, RECENT_SLOT_COUNT);
@@ -155,9 +161,10 @@ public final class SiteCounter {
   /** Like {@link #count}, but may share the result with other requests. */
   void countShared(
       ReplicaRequest.CountSite request,
+      Restriction restriction,
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
-    HashCode key = computeKey(request);
+    HashCode key = computeKey(request, restriction);
     var waiter = new Waiter(isCancelled, callback);
     if (joinEntry(key, waiter)) {
       return;
@@ -166,7 +173,7 @@ public final class SiteCounter {
         Math.floorMod(key.asLong(), siteClient.environment().cluster().partitionCount());
     long startNanos = getNowNanos();
     siteClient
-        .calls()
+        .withRestriction(restriction)
         .call(
             siteClient.selector().selectLeader(partition),
             request,
@@ -179,17 +186,22 @@ public final class SiteCounter {
                   callback.accept(counts);
                 }
                 case ReplicaReply.Failed _ -> callback.accept(reply);
-                default -> startOrJoin(key, request.query(), waiter);
+                default -> startOrJoin(key, request.query(), restriction, waiter);
               }
             });
   }
 
   public void countSite(
       ReplicaRequest.CountSite request,
+      Restriction restriction,
       BooleanSupplier isCancelled,
       Consumer<ReplicaReply> callback) {
     if (siteClient.selector().hasLayout()) {
-      startOrJoin(computeKey(request), request.query(), new Waiter(isCancelled, callback));
+      startOrJoin(
+          computeKey(request, restriction),
+          request.query(),
+          restriction,
+          new Waiter(isCancelled, callback));
     } else {
       callback.accept(new ReplicaReply.Unreadable(siteClient.getAllPartitions()));
     }
@@ -201,7 +213,7 @@ public final class SiteCounter {
   }
 
   /** A count is cancelled once all of its requests are. */
-  private void startOrJoin(HashCode key, CountQuery query, Waiter first) {
+  private void startOrJoin(HashCode key, CountQuery query, Restriction restriction, Waiter first) {
     if (joinEntry(key, first)) {
       return;
     }
@@ -209,8 +221,10 @@ public final class SiteCounter {
     entry.waiters.add(first);
     putEntry(key, entry);
     count(
-        siteClient.withCancellation(
-            () -> entry.waiters.stream().allMatch(each -> each.isCancelled().getAsBoolean())),
+        siteClient
+            .withRestriction(restriction)
+            .withCancellation(
+                () -> entry.waiters.stream().allMatch(each -> each.isCancelled().getAsBoolean())),
         query,
         Bound.createCurrent(epochs),
         reply -> {
@@ -259,9 +273,12 @@ public final class SiteCounter {
     }
   }
 
-  private static HashCode computeKey(ReplicaRequest.CountSite request) {
+  private static HashCode computeKey(ReplicaRequest.CountSite request, Restriction restriction) {
     var writer = new ByteWriter(128).writeVarLong(request.catchUpEpoch());
     CountQueryCodec.encode(request.query(), writer);
+    if (!restriction.isEmpty()) { // Other counts keep the key, and so the shard, of version 5.
+      restriction.encode(writer);
+    }
     return Hashing.sha256().hashBytes(writer.array(), 0, writer.size());
   }
 
