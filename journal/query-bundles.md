@@ -51,6 +51,7 @@ There are no turns while one would collect under three reads. A gateway then sen
 **One reply per node was not built.** With 2 shards and turns of 8 ms it would save about 1,600 of the prototype's 220,000 frames a second, and make each shard's reply wait for its sibling.
 
 **Simple counts join bundles until they repeat.** A count that fixes its fields, as that of one patient, is shared only once its gateway has seen it within 5 s. Any other count is always shared, since a dashboard's count may take seconds.
+A restriction is part of a shared result's key (`shared-count-has-one-restriction`). At first, counts that a restriction filters were not shared. They read each record, so 4% of them (`RESTRICTED_COUNTS`) overloaded the simulated site, and its median get took 55 ms instead of 3.4.
 
 **Pending changes are found by key and field.** A hit was uncertain if any staged delta shared its one of 4,096 hash buckets, which would defer most pages. Each actor's staged key hashes are now in a ring.
 The prototype decoded every delta when it was staged. Here a delta is decoded when a query first asks about its key, so a write pays only for storing a hash. Filters, restrictions and returned records test all fields (`filtered-hit-tests-all-fields`), and a delete has all (`staged-delete-has-all-fields`).
@@ -83,13 +84,29 @@ The simulator charges messages, frames and writes, but not index reads.
 | Lookups with records | 1.24 | 1.29 | 10.0/26.0 | 12.0/27.7 |
 | Lookups of five patients | 1.26 | 1.30 | 9.4/24.0 | 11.8/20.5 |
 | Grouped counts of random ranges | 1.38 | 1.44 | 10.1/24.8 | 12.2/20.2 |
+| Name searches in a postcode, with records | 1.26 | 1.30 | 10.2/26.9 | 11.5/15.6 |
+| Restricted counts that read every record | 1.21 | 1.27 | 11.7/29.4 | 13.4/30.9 |
 | Multi-gets of ten keys in place of lookups | 2.21 | 4.12 | 14.1/38.7 | 22.1/67.0 |
 
 What remains is about one frame per request of Raft, for gets and writes. Bundles raise the median of queries by about 1 ms here, since this site is not short of CPU.
+
+With 25 requests per node and second there are no turns. The median page then takes 5.5 to 6.3 ms against 5.5 in 0.3.1, and a lookup 6.7 against 7.7, but a request causes about 37 frames against 28.
+At 100 requests the turns begin, and those medians are 8.7 against 6.4 ms and 10.4 against 7.7.
+
+**Real processes on one machine gain no throughput.** These are the ranges of three runs of the registry mix on 24 nodes with TLS and 100,000 records, against `c0c228a5`. They shared 32 cores, and the compiler was still running after the 30 s of warm-up. No answer was wrong.
+
+| 24 processes | Before | Bundles |
+| --- | --- | --- |
+| Closed loop: requests a second | 62,000 to 65,000 | 60,000 to 65,000 |
+| CPU per request, µs | 341 to 355 | 315 to 360 |
+| Messages; frames per request | 1.8; 0.92 to 1.0 | 0.6 to 0.74; 0.53 to 0.68 |
+| Query p50; p99, ms | 39 to 40; 126 to 163 | 48 to 57; 110 to 135 |
+| At 2,000 requests a second: query p50, ms | 1.5 to 1.7 | 2.5 to 3.0 |
+
+The prototype's gain came from separate machines, where a frame costs more. This implementation has not yet run there.
 
 ## Limits
 
 - HTTP costs 2.3 times the frames of the Java client. Queries cause a sixth of the excess; the rest is the hop from a random node to the replica of each get and write, which only a client that routes by key can save.
 - A multi-get makes two calls for each shard that has one of its keys. That does not grow with the site, but it is not bundled.
-- A restricted count that does not name the token's fields reads each record, and is not shared. With 4% of such requests (`RESTRICTED_COUNTS`), the simulated site was overloaded, and its median get took 55 ms.
 - A lookup in a nearly idle site asks the whole cover by itself, where the directory needed two calls. So does each lookup while a site runs both 0.3.1 and 0.4.0.

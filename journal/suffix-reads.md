@@ -59,7 +59,8 @@ Gets that a client or a gateway sends to the pausing node itself are not hedged.
 | --- | --- | --- | --- |
 | Alone | 46, 42 | 45, 42 | 1.29, 1.34 |
 | With suffix reads | 42, 43 | 42, 43 | 1.34, 1.34 |
-| With suffix reads and hedges | **33, 33** | **23, 30** | 1.34, 1.34 |
-| The same without pauses, in one window | 27 | 21 | 1.26 |
+| With suffix reads, and hedges after half as long again | 33, 33 | 23, 30 | 1.34, 1.34 |
+| **With suffix reads, and hedges after as long again** | **34, 35** | **27, 34** | 1.28, 1.27 |
+| The same without pauses, in one window | 29 | 21 | 1.25 |
 
 Suffix reads alone gain nothing for queries, because a third of the bundles call the pausing node itself. Neither mechanism has run on separate machines. Where all nodes are equally noisy, a hedge starts too late to help the median.

@@ -18,6 +18,7 @@ import io.curie.records.IndexQuery;
 import io.curie.shard.rpc.ReplicaReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -338,6 +339,26 @@ final class QueryTest {
             site.executeFailing(
                 new Request.Query(TABLE, "by_status", OPEN, Order.ANY, 100, null, fields)))
         .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void pageWaitsForBusyReplicasIfOneNodeLacksTheHistory() {
+    FakeSite site = createSite(4, 1, 1); // Node 3 has no replica.
+    var first = (Response.QueryPage) site.execute(3, createQuery(OPEN, Order.ASCENDING, 1, null));
+    var partitions = new BitSet();
+    partitions.set(0);
+    var refusal = new ReplicaReply.Unreadable(partitions);
+    var missing = new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING);
+    site.pageRepliesByNode.putAll(Map.of(0, refusal, 1, missing, 2, refusal));
+
+    List<Response> responses =
+        site.submit(3, createQuery(OPEN, Order.ASCENDING, 1, first.cursor()));
+    site.runFor(Duration.ofSeconds(1));
+    assertThat(responses).isEmpty();
+    site.pageRepliesByNode.remove(2);
+    site.runFor(Duration.ofSeconds(1));
+
+    assertThat(responses).singleElement().isInstanceOf(Response.QueryPage.class);
   }
 
   @ParameterizedTest

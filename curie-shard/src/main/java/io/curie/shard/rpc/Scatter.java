@@ -33,8 +33,8 @@ public final class Scatter<R extends ReplicaReply> {
   /** Ends a call whose replica is alive but makes no progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
-  /** Gives a suspected replica, which may have the snapshot, about two seconds to return. */
-  private static final int MIN_SNAPSHOT_RETRY_COUNT = 20;
+  /** Gives a suspected replica, which may have a snapshot or former terms, about 2 s to return. */
+  private static final int MIN_EXPIRY_RETRY_COUNT = 20;
 
   private static final Failure INDEX_BUILDING =
       new Failure(ErrorCode.INDEX_BUILDING, "the index is still being built");
@@ -257,8 +257,7 @@ public final class Scatter<R extends ReplicaReply> {
     // A replica that has refused may have the index.
     if (isBuilding(partitions) && !partitions.intersects(refusedForNow)) {
       fail(INDEX_BUILDING);
-    } else if (retryCount >= MIN_SNAPSHOT_RETRY_COUNT
-        && isSnapshotLost(partitions, refusedForNow)) {
+    } else if (retryCount >= MIN_EXPIRY_RETRY_COUNT && isSnapshotLost(partitions, refusedForNow)) {
       fail(SnapshotRef.LOST);
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
@@ -293,7 +292,7 @@ public final class Scatter<R extends ReplicaReply> {
       case ReplicaReply.Failed(Failure failure) -> {
         // Another replica may have built the index earlier. If none has, this one is asked again.
         if (failure.equals(IndexQuery.HISTORY_MISSING)
-            && recordMissingHistory(assignment)
+            && (recordMissingHistory(assignment) || awaitsOtherReplicas(assignment.partitions()))
             && !deadline.hasPassed()) {
           reassign(assignment, assignment.partitions());
         } else {
@@ -324,6 +323,16 @@ public final class Scatter<R extends ReplicaReply> {
     int oldCount = refused.cardinality();
     refused.or(assignment.partitions());
     return refused.cardinality() > oldCount;
+  }
+
+  /** One replica may have been refilled, while the others are busy or briefly unreachable. */
+  private boolean awaitsOtherReplicas(BitSet partitions) {
+    return retryCount < MIN_EXPIRY_RETRY_COUNT
+        && partitions.stream()
+            .allMatch(
+                partition ->
+                    countShards(withoutHistoryByShard, partition) == 1
+                        && siteClient.selector().countReplicas(partition) > 1);
   }
 
   private void addPart(Part<R> part) {
