@@ -27,3 +27,8 @@ Moving the leader's other partitions away gained nothing more. A cache in the cl
 - **Gateways** use the same sketch for HTTP. Their row of the placement already divided the gets by three, so they only spare the leader its third. A gateway with a replica always reads it, which costs less than a call.
 - **Equal gets** of one loop iteration wait until its end, and then start one read. The longer the iterations of a busy shard, the more they share. A table of 256 recent hashes keeps other keys out of the map.
   Joining a read that has started would share more, but its barrier may precede a write that was acknowledged before the later get arrived. A restricted token's get is never shared.
+
+## Measured
+
+The gain of each part has not been measured by itself. An attempt with three nodes and one key on a saturated machine gave 59 to 140 µs per operation for every combination of the two, and so showed nothing.
+`HotKeyTest` in `curie-shard` shows that 50 equal gets cost one rendering. The new client ran gets and edits of a few hot keys against nodes of 0.3.1, and the client of 0.3.1 against the new nodes, with no failure.
