@@ -21,6 +21,19 @@ Each showed only once the one before it was removed.
 | --- | --- | --- | --- |
 | The deltas that arrived during the last round were replayed as foreground work | That round took 18 s. Remote writes went from 7% of the shard's time to about 70%. | The [replay is paced](replication-lag.md) | 3.1 s, of pages |
 | Pages that must read their records starved | `RenderQueue` read 128 KB per iteration, and the busy shard had 25 iterations per second. 523 pages per second waited there. | The budget grows with the length of an iteration, up to 8 times | 2.0 s, of writes |
-| Every query resolved the ended tags of the same few leaves again | `TagStates.resolve` took 18% of the shard's time, while the sweep went through the index in key order | A leaf whose tags a query has resolved is merged in the next batch | 0.34 s |
+| Every query resolved the ended tags of the same few leaves again | `TagStates.resolve` took 18% of the shard's time, while the sweep went through the index in key order | A leaf whose tags a query has resolved is merged in the next batch | 0.34 s, and 0.84 s at 19,000 operations per second |
 
-The last run is not comparable: the machine had more CPU to spare, so the rounds shrank to under a second and left no backlog.
+## What remains
+
+**The spike is smaller, but not gone, and the last row proves less than it seems to.** No request failed in its two runs. But their last rounds took under 1 s and 2.3 s, so they left little backlog.
+The `registry` workload also ends its heal phase at the convergence, which was then only 1 to 2 s after the admission. In both runs, the last second was the worst, so the peak may have come later. The `heal` workload continues through the write-back.
+
+At 19,000 operations per second, the three cores were saturated before the admission. It then adds three kinds of work at once:
+
+| Work in the 1.5 s after the admission | Share of the shards' time |
+| --- | --- |
+| Resolving ended tags | 7% |
+| Promoting prepared records in the cache | 6% |
+| The write-back | 4% |
+
+The next step is to let the write-back wait while the queue of requests grows, and to measure with the `heal` workload on idle cores.

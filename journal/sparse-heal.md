@@ -15,6 +15,23 @@ There, equal work varied by up to 1.5 times, so the variants of one table ran at
 
 **The store must be loaded by the build that is measured.** A first prototype opened a store whose posting logs were a quarter full, and so got 33 MB of changes for free. That halved the apparent cost of the drain.
 
+## Results
+
+The first two columns ran at the same time. The third is a later run on a store three times as large, with 600,000 rows. A heal's figures are those of the second one.
+
+| µs; KB written | Target | ebdf0299 | Now | Now, with 7.8 million records |
+| --- | --- | --- | --- | --- |
+| A row before the admission | 40; 1.2 | 97; 2.2 | 60; 1.0 | 47; 1.2 |
+| A row with the sweep and the write-back | | 133 | 91 | 82; 3.3 |
+| A row before the admission, with evicted files | | | | 69; 1.3 |
+| An applied write | 45 | 75; 1.8 | 44; 0.9 | 51; 0.9 |
+| A loaded record | 40 | 83 | 57; 3.2 | 39; 2.4 |
+
+**The row misses its target, and the write and the load meet theirs in one run of two.** The last two columns differ by no more than equal work did on that machine.
+A store of 13 million records, which gives a million rows, was not run. With evicted files, the source reads 5 KB per row instead of 22.
+
+Of the 47 µs, the source's and the leader's reads and joins are 23, staging is 17, and the drain is 7.
+
 ## Where the time went
 
 | Per row on ebdf0299 | µs | Shard; readers; flush; compaction | Bytes written |
@@ -84,6 +101,13 @@ A descriptor with `POSIX_FADV_RANDOM` was not needed, and alone it was slower: 6
 
 `DiffJoin` joins a record of one fragment in a [slot table](slot-tables.md), and decodes none of its entries. Every join in the CRDT tests compares its bytes with those of the general code. A first join compares only the terms of the fields that it has changed.
 A prototype also parsed and wrote the diff's format a second time, without objects. The profile gave that under 1 µs per row, so the format keeps one codec.
+
+## Not built
+
+| Candidate | Reason |
+| --- | --- |
+| Staging a chunk's plans as sorted runs, without decoding each row | The profile allows 3 to 4 µs per row, in the decoding, the spool and the history, for a new wire format. |
+| Omitting keys that were created and deleted during the split | Their tombstone can mark a concurrent create on the receiver, so it must arrive. |
 
 ## What gained nothing
 
