@@ -8,7 +8,7 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 - At dc9fb9eb, 299 of the 300 seeds from 15000000 passed. 15000225, 10005271, 11002067, 7400007, 6045 and 1149 get `overloaded` for a batch on shared keys, which is the [backlog of batches](bugs/batch-backlog-gets-overloaded.md#slower-disks) by its message; they were not traced again. 12100002 and 11002593 pass. 7400007 needs `-DsiteOperationProbability=1 -DsiteOperations='ROLLBACK|DIVERGENCE|MAJORITY_LOSS'`, and 6045 and 1149 need `-DrecordHistory=true -DsiteOperationProbability=1`.
 - At 5a65bb79, the 550 seeds from 16000000 passed, and 279 of the 280 from 17000000. 17000269 was a [bug in the checker](simulation-checker.md#bugs-in-the-checker).
-- 20004093, at 23b5fa77 with a workload that was not yet committed, got `overloaded` from the change feed 13 s after the last fault. One replica was wiped, and another needed a state transfer. The leader spent 4 s on the wiped one first, which restores no majority, and a slow disk delayed the other. 0.3.1 has the same order. Refilling the intact replica first is left to try; there is no test.
+- 20004093, at 23b5fa77 with a workload that was not yet committed, got `overloaded` from the change feed 13 s after the last fault. One replica was wiped, and another needed a state transfer. The leader spent 4 s on the wiped one first, which restores no majority, and a slow disk delayed the other. 0.3.1 has the same order, which is a [known issue](../docs/known-issues.md#disks). Refilling the intact replica first is left to try.
 - 1149, on an unmerged build, once failed otherwise: the change feed answered `no_quorum` right after a retirement. That was not reproduced, and has no test.
 
 One seed failed a check of an answer. At dbc64725, 20010017 with `-DsiteOperationProbability=1 -Dreverts=true` salvages and rejoins a diverged site and its neighbor. A later revert then restores a counter that the job had unset, but subtracts one of the job's increments twice. Both branches had used one name for a run, and a revert now [refuses such a record](unproven-reverts.md#diverged-sites). Reverting it exactly is left to try: the planner would have to keep the branches' increments apart.

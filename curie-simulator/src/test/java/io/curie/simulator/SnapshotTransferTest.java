@@ -8,12 +8,14 @@ import io.curie.raft.Integrity;
 import io.curie.raft.RaftMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SnapshotTransferTest {
   private static final int KEY_COUNT = 400;
@@ -72,6 +74,40 @@ final class SnapshotTransferTest {
 
     assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT);
     assertThat(sentChunks).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  /**
+   * A group sends one snapshot at a time, and only the intact replica can complete its majority.
+   */
+  @Test
+  @ExpectedToFail("a leader serves the first member that needs a snapshot")
+  void laggingReplicaGetsItsSnapshotBeforeAWipedOne() {
+    Map<Integer, Integer> firstReceiversByGroup = new HashMap<>();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, destination, message) -> {
+              if (message instanceof GroupMessage.SnapshotChunk chunk) {
+                firstReceiversByGroup.putIfAbsent(chunk.id().groupId(), destination.node());
+              }
+            });
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    for (int laggingId : List.of(1, 2)) {
+      SimulatedNode wipedNode = nodes.get(3 - laggingId);
+      nodes.get(laggingId).crash();
+      IntStream.range(0, KEY_COUNT).forEach(this::writeRecord);
+      wipedNode.wipe();
+      firstReceiversByGroup.clear();
+
+      nodes.get(laggingId).start();
+      wipedNode.start();
+
+      assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT);
+      // The control group may have no new entries, so that only the wiped node needs its snapshot.
+      firstReceiversByGroup.keySet().removeIf(groupId -> groupId >= GROUP_COUNT);
+      assertThat(firstReceiversByGroup.values()).containsOnly(laggingId);
+    }
   }
 
   /** Makes each transfer outlast many times the log's retention of 16 KiB. */
