@@ -35,3 +35,7 @@ These are the reference run's rates in thousands of operations/s, for every 5 s 
 
 So a site has about half of its rate at once, and 80% after 30 s, against targets of 50% and 85%. Those nodes had run the load before, so a restarted site was not measured.
 The compilers still took 7.7% of the CPU in the measured phase.
+
+On that machine, `curie get` over TLS took 1.67 s without the cache and 1.17 s with it, in a checkout, against a target of 0.3 s. Skipping the cache's checksum, its relocation or its profiles gained nothing.
+About 0.33 s passed after the output, because an exiting JVM waits for threads in native code, so a command now stops its event loops first. Most of the rest is the TLS handshake in cold code, and picocli,
+whose class files are too old for the cache.

@@ -113,6 +113,37 @@ This comparison with 0.3.0 shows what the bug fixes cost together, including the
 No request failed, and no answer was wrong. By the medians, the saturated rate fell by 5%, and the p99 at 45,000/s rose from 22 to 31 ms.
 The host withheld 926 s of CPU from the first run of a94f4532, and under 6 s from each other run. No fix was measured alone here.
 
+## Release 0.4.0
+
+First, a correction. When 0.3.0 and the final 0.3.1 ran alternately, they cost 180, 173 and 173 µs against 244, 228 and 225, which is far more than the section above shows. [The causes](regression-of-0.3.1.md) have an entry of their own.
+
+Release 0.3.1 and the code of 6a165bc3 then ran alternately on 32 AMD EPYC cores, with `RATES=25000:10,45000` and `--counts`. The newer one started from its [AOT cache](aot-cache.md).
+
+| | 0.3.1 | 6a165bc3 |
+| --- | --- | --- |
+| Operations/s at saturation | 61,116; 65,973; 65,874 | 62,644; 73,758; 75,097 |
+| Server CPU µs per operation | 241; 222; 222 | 220; 188; 185 |
+| KB allocated per operation | 44.1; 43.7; 44.2 | 38.5; 37.3; 37.8 |
+| p99 at saturation, ms | 61; 57; 59 | 48; 41; 41 |
+| At 45,000/s: µs | 312; 319; 317 | 283; 280; 281 |
+| Its p99, ms | 183; 29; 40 | 24; 27; 23 |
+| At 25,000/s: µs | 501; 503; 507 | 461; 449; 442 |
+| Its p99, ms | 20; 18; 17 | 15; 14; 10 |
+| Seconds for which the virtual CPUs waited for the host | 8; 10; 3 | 47; 4; 2 |
+
+No request failed, and no answer was wrong. The median cost fell by 15%. Release 0.3.0 did not run on this machine, so **the regression is not shown to be gone entirely**, and the aim of 120 µs is missed.
+The [stage table](stage-table.md#the-stages-in-040) shows what stands in the way.
+
+In one more run, each site had other JVM options. No variant gained more than the noise at saturation, so none was adopted.
+
+| Options | Operations/s of the site in the first 20 s | µs at saturation | At 45,000/s | Mean pause, ms |
+| --- | --- | --- | --- | --- |
+| The defaults | 6,900 | 210 | 278 | 13 |
+| `AOTCompileEagerly`, which is experimental | 7,500 | 215 | 276 | 11 |
+| No loop unrolling, vectorization or strip mining | 6,400 | 211 | 277 | 11 |
+| A young generation of 128 MiB, and promotion at the first pause | 5,500 | 230 | 278 | 6.5, and 3.6 times as many |
+| Netty's pooled allocator, without its access checks | 6,200 | 214 | 273 | 11 |
+
 ## Against the first version
 
 The [first version that ran end to end](baseline.md), 01f3781, and commit 1d2a07d3 ran alternately on the same type of machine, through a 2|3 split, its heal and the final comparison.

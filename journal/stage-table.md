@@ -1,4 +1,4 @@
-# Where the CPU goes in 0.3.0, and why the speed targets are missed
+# Where the CPU goes, and why the speed targets are missed
 
 ## Problem
 
@@ -47,6 +47,38 @@ That exceeds 36 KB partly because checkpoints and scrapes were spread over a fif
 and the compilers 23. With a free apply path, which is 44 µs here, an operation would still cost 135. So the off-heap store alone would not have reached 100.
 
 Atomic batches, the record history and snapshots may cost 2% while unused. Their classes had 0.08% of the samples here, and 0.04% in the reference set-up. That omits the tests of their flags in shared code.
+
+## The stages in 0.4.0
+
+This is one reference run with the profiler, on 32 idle AMD EPYC cores. It has the audit journal on the shard, the AOT cache and the first version of the [pacing](pacing.md), but none of the later changes to storage, queries and replication.
+The finished [reference runs](reference-runs.md#release-040) cost 188 µs without the profiler.
+
+| Stage | µs at saturation | At 45,000/s | KB |
+| --- | --- | --- | --- |
+| Client codec and gateway | 6.8 | 9.0 | 1.0 |
+| Audit log | 5.3 | 6.7 | 0.4 |
+| Routing and read barriers | 13.5 | 19.0 | 2.0 |
+| Rendering and contexts | 9.5 | 11.7 | 3.8 |
+| Pages and counts | 11.1 | 13.0 | 3.7 |
+| Decoding and evaluating writes | 9.4 | 11.1 | 4.3 |
+| Staging, admission and dispatch | 13.5 | 16.7 | 4.5 |
+| Reading, merging and storing records | 20.0 | 23.0 | 4.1 |
+| Terms and postings | 15.4 | 15.9 | 3.8 |
+| Feed and lists | 8.0 | 9.4 | 1.6 |
+| Checkpoints, compaction and reader threads | 12.9 | 4.4 | 1.4 |
+| Raft and the log | 21.7 | 42.1 | 0.9 |
+| Streams, epochs, peer codec and zstd | 7.7 | 12.1 | 4.2 |
+| TLS, sockets and the event loop | 31.1 | 62.5 | 0.8 |
+| Garbage collection | 1.7 | 1.7 | |
+| Compilers | 16.1 | 13.6 | |
+| Unattributed, and metrics | 6.4 | 7.1 | 1.4 |
+| **Measured total** | **216** | **293** | **38** |
+
+The roofline is [46 µs](roofline.md). Apart from the socket calls, no method of the shard has more than 2% of the samples, and the largest are comparisons of keys, which probably miss the processor's cache.
+Applying the three replicas of five sites' writes takes about 80 µs with its checkpoints, and the costs per batch about 60, which longer intervals reduce only at the price of latency.
+Reaching 120 µs therefore needs less work per applied write, such as evaluating it only on the leader, and a shorter backlog of the compilers.
+
+At 45,000/s the core is still 84% busy, and a pause of 11 to 13 ms stops each node every 4 s. Either would break a p99 of 10 ms. The largest allocators, with 2% to 4% each, are the write buffer and copies of deltas, frames and responses.
 
 ## 256 partitions
 
