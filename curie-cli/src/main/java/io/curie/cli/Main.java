@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.curie.server.PathConverter;
 import io.curie.server.ServerCommand;
+import io.curie.support.HttpClient;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -70,7 +71,9 @@ public final class Main {
   public static void main(String[] arguments) {
     var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
     var err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
-    System.exit(execute(out, err, arguments));
+    int exitCode = execute(out, err, arguments);
+    HttpClient.stopSharedClients();
+    System.exit(exitCode);
   }
 
   /** Runs a command and returns its exit code; see {@link ExitCodes}. */

@@ -87,6 +87,17 @@ public final class HttpClient implements AutoCloseable {
         trusted -> new HttpClient(trusted, SHARED_CONNECT_TIMEOUT, SHARED_THREAD_COUNT));
   }
 
+  /**
+   * Stops the threads of the shared clients, before the process exits. The JVM would otherwise wait
+   * 300 ms for them, because they are in native code.
+   */
+  public static void stopSharedClients() {
+    for (HttpClient client : SHARED_CLIENTS.values()) {
+      client.eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(300);
+    }
+    SHARED_CLIENTS.clear();
+  }
+
   /** Returns a request for {@code target}, an encoded path and query. */
   public static FullHttpRequest createRequest(
       String method, String target, Map<String, String> headers, String body) {
