@@ -362,13 +362,14 @@ final class QueryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4})
   void pageComesFromTheThirdReplicaIfTwoNodesLackTheHistory(int firstNode) {
-    FakeSite site = createSite(7, 1, 32);
+    // A larger site bundles its replies, which pageRepliesByNode does not replace.
+    FakeSite site = createSite(6, 1, 32);
     var missing = new ReplicaReply.Failed(IndexQuery.HISTORY_MISSING);
     var first = (Response.QueryPage) site.execute(0, createQuery(OPEN, Order.ASCENDING, 1, null));
 
-    for (int secondNode = firstNode + 1; secondNode < 7; secondNode++) {
+    for (int secondNode = firstNode + 1; secondNode < 6; secondNode++) {
       site.pageRepliesByNode.clear();
       site.pageRepliesByNode.putAll(Map.of(firstNode, missing, secondNode, missing));
 
