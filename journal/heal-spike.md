@@ -36,4 +36,7 @@ At 19,000 operations per second, the three cores were saturated before the admis
 | Promoting prepared records in the cache | 6% |
 | The write-back | 4% |
 
-The next step is to let the write-back wait while the queue of requests grows, and to measure with the `heal` workload on idle cores.
+One run of `bin/bench-heal` did cover the write-back: two sites, 390,000 records and 10,000 operations per second. The p99 was 0.54 and 0.78 s in the two seconds after the later admission, and under 0.15 s for the remaining 13.
+The earlier admission, on the other site, showed at most 0.3 s. The start of the transfer reached 0.63 s. No request failed.
+
+The next step is to let the write-back wait while the queue of requests grows, and to measure on idle cores.
