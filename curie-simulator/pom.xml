@@ -19,6 +19,12 @@
       <artifactId>curie-shard</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

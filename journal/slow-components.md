@@ -58,6 +58,9 @@ That allowance is now at most the site's median delay, which changes nothing in 
 On a site of 40 machines, the hottest partition's leadership moved 61 times in 20 minutes, because each new leader became the slow shard. Its replicas now remember for 5 minutes which of them has led it slowly, and do not move it there.
 So it tries each replica once, which finds a fast one if there is any. In `HotPartitionTest` the moves in 50 s fell from 9 to at most 2. Its last leader gives all other leaderships away, which makes room for it.
 
+**A regression.** Once two slow replicas no longer excused each other, the hot partition left its slow leader, often for the other slow replica, which it then overloaded. In a small *hot* run of 10 s, up to 5.5% of the writes failed.
+It now goes to the follower that is mostly the first to acknowledge, and no write failed in six seeds. The highest match index, and the latest acknowledgment alone, each chose the slow follower in two seeds of three.
+
 A minimum tenure was rejected, because it would also keep the partition on a machine that is really slow.
 
 ## Evacuation
@@ -76,3 +79,8 @@ An automatic move must not lower the tolerance of faults. So a node stays if its
 
 No server may delay a write for another site, so the loader paces itself by `outbound_lag_ms`. A pause ends when that lag is under 2 s, or when the load's own writes are admitted.
 Without the second rule, a steady lag of 3 s from the clinics' writes would stop a load for good. The clients pace only on request, because a clinic's small bulk must never wait for another site.
+
+In the scenario *bulk*, the other site admits about a quarter of what the load writes. The visibility's p99 is 25 s without the pacer, and 7.4 s with it, which misses the target of 6 s: the first pause comes when 3 s of writes are already on their way.
+A limit of 1.5 s gave 5.4 to 6.6 s in three seeds. It was not taken, because a healthy load on slow nodes has about that lag.
+
+On processes, `curie import` wrote 2,800 rows a second into a site of one core. With the other site at 30% of a core, the lag stayed near 1 s. At 8%, the import slowed to 300 rows a second, and the lag swung between 5 and 15 s. No catch-up started.

@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static io.curie.simulator.Schema.INDEX;
 import static io.curie.simulator.Schema.TABLE;
 
+import io.curie.client.LoadPacer;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
@@ -10,6 +11,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.runtime.Address;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,6 +29,7 @@ final class LagLoad {
   private static final String TEXT = "t".repeat(100);
   private static final int BULK_SIZE = 100;
   private static final int HOT_PARTITION = 1;
+  private static final Duration PAUSE_INTERVAL = Duration.ofMillis(50);
 
   private final LagOptions options;
   private final SimulatedCluster cluster;
@@ -35,6 +39,7 @@ final class LagLoad {
   private final Map<String, List<Long>> latencyNanos = new TreeMap<>();
   private final Map<String, Integer> failureCounts = new TreeMap<>();
   private final GrantObserver grants;
+  private final LoadPacer pacer;
   private final String hotKey;
   private long grantedWriteCount;
   private long ungrantedWriteCount;
@@ -49,6 +54,7 @@ final class LagLoad {
     random = new RandomSource(options.getInt("seed"));
     grants = new GrantObserver(events);
     cluster.getNetwork().addObserver(grants);
+    pacer = new LoadPacer(this::fetchLoadedSiteStatus, events::getNowNanos);
     int partitionCount = options.getInt("partitions");
     hotKey =
         IntStream.iterate(0, index -> index + 1)
@@ -144,6 +150,10 @@ final class LagLoad {
     if (!isLoading) {
       return;
     }
+    if (options.getInt("paced") != 0 && pacer.shouldPause()) {
+      events.schedule(PAUSE_INTERVAL, this::sendBulks);
+      return;
+    }
     List<Request.RecordWrite> writes = new ArrayList<>();
     for (int index = 0; index < BULK_SIZE; index++) {
       Update update = Update.builder().set("text", TEXT).build();
@@ -151,6 +161,16 @@ final class LagLoad {
     }
     int site = cluster.getSiteCount() - 1;
     cluster.submit(site, new Request.Bulk(TABLE, writes, null), _ -> sendBulks());
+  }
+
+  private CompletableFuture<Value> fetchLoadedSiteStatus() {
+    var status = new CompletableFuture<Value>();
+    cluster.submit(
+        cluster.getSiteCount() - 1,
+        new Request.Admin("status", Value.from(Map.of())),
+        response ->
+            status.complete(response instanceof Response.Admin admin ? admin.result() : null));
+    return status;
   }
 
   private void refreshLeaders() {

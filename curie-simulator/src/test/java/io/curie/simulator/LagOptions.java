@@ -18,10 +18,12 @@ final class LagOptions {
   private static final String CLUSTER =
       "seed=1 sites=5 nodes=12 shards=1 partitions=48 chunkBytes=4096 cost=40 storeMicros=100";
 
-  /** The rates are per site and second. The {@code hotWrites} go to one key. */
+  /**
+   * Rates are per site and second. {@code hotWrites} go to one key, and bulks are {@code paced}.
+   */
   private static final String LOAD =
-      "keys=1000 writes=200 gets=50 pages=10 hotWrites=0 bulks=0 settleSeconds=0 seconds=20"
-          + " printSeconds=5";
+      "keys=1000 writes=200 gets=50 pages=10 hotWrites=0 bulks=0 paced=1 settleSeconds=0"
+          + " seconds=20 printSeconds=5";
 
   /**
    * The lists have node ids in each of the first {@code faultySites} sites. A stalled node pauses

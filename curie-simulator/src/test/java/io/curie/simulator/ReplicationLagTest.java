@@ -19,6 +19,7 @@ final class ReplicationLagTest {
           CUT     | nodes=3 partitions=3 writes=100 chunkBytes=4096 cutSeconds=12 seconds=15  | 1   | false
           LINK    | sites=3 partitions=6 writes=150 linkKibibytes=32 seconds=12               | 2   | false
           SYNC    | sites=2 partitions=6 writes=50 seconds=20                                 | 6   | true
+          BULK    | sites=2 nodes=3 partitions=6 seconds=15                                   | 8   | false
           """)
   void lagStaysLowWithoutACatchUp(
       LagScenario scenario, String overrides, double maxLagSeconds, boolean mayFailWrites) {
