@@ -66,9 +66,9 @@ A source keeps its full backlog for 30 s of silence. Scenarios of the simulator 
 
 | Scenario | Before | Now |
 | --- | --- | --- |
-| *gap*: some partitions have no majority for 5 s | A lag of 5.6 s after 20 s | 0.8 s |
+| *gap*: some partitions have no majority for 5 s | A lag of 5.6 s after 20 s | 0.9 s |
 | *silence*: the same for a hot key, for 6 s | A catch-up, and a p99 of 8.1 s | No catch-up, and 6.5 s |
-| *cut*: a split of 20 s | Three catch-ups. The lag was normal within 10 s, and the writes' p99 57 ms. | None. It is normal within 5 s, and the p99 is 22 ms. |
+| *cut*: a split of 20 s | Three catch-ups. The lag was normal within 10 s, and the writes' p99 57 ms. | None. It is normal within 15 s, and the p99 is 19 ms. |
 
 ## A hot key
 
@@ -97,3 +97,30 @@ A replica still merges one admission at a time, because overlapping merges would
 ## The lag by stage
 
 Each shard reports once a second how far its slowest leader has come in each stage. The coordinator turns those epochs into ages with the origin's own times in the epoch summaries, so clock skew plays no part.
+
+## Results
+
+The simulated scenarios ran for 20 s. None started a catch-up, and no page failed in the first three rows.
+
+| Scenario | Seeds | Before | Now | Target |
+| --- | --- | --- | --- | --- |
+| *three*: final lag | 5 | 7.0 s | 1.1 to 1.9 s; no failed write | 2.5 s |
+| *two*: final lag | 5 | 12.1 s | 0.7 to 1.1 s; no failed write | 2.5 s |
+| *hot*: final lag | 5 | 10.7 s | 1.1 to 1.7 s | 2.5 s |
+| *hot*: failed writes | 5 | | 0, 0, 0.4, 0.8 and 0.9% | 0.5%, **missed** |
+| *disk*: visibility p99 | 1 | 2.49 s | 1.56 s | 1.5 s, **missed** |
+| *bulk*: visibility p99 | 1 | 27 s | 7.4 s | 6 s, **missed** |
+| *busy*: writes that ask the register | 1 | 54% | 20% | Under 20%, **borderline** |
+| *nodes100*: visibility p99 | 1 | 0.64 s | 0.47 s | 0.5 s |
+
+The single seeds predate the last changes to the weights. The register's load still grows with the site, from 1,300 requests a second at 40 nodes to 2,600 at 100.
+
+These ran on processes, once each, on three cores of a busy machine:
+
+| Fault | Result | Target |
+| --- | --- | --- |
+| One of three links has half of the bandwidth that it needs | A lag of at most 1.5 s | 2 s |
+| A cut of 20 s, at 60% of a core | Drained within 4 s, with no failed request | 20 s |
+| Two of six nodes have syncs of 1 s | 22 s in the first half minute, then up to 7.5 s, and 0.3 s after the evacuation | 10 s, **missed** at the onset; then 1 s |
+
+Not measured: the site run on separate machines, and a node with slow links on processes.

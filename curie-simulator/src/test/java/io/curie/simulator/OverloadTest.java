@@ -82,8 +82,8 @@ final class OverloadTest {
   @ExpectedToFail(
       value = "the heal needs more CPU time than the clients leave",
       withExceptions = AssertionError.class)
-  void healAt95PercentLoadFailsNoRequest() {
-    verifyWholeHeal(0.95);
+  void healAtFullLoadFailsNoRequest() {
+    verifyWholeHeal(1);
   }
 
   private void verifyWholeHeal(double loadFraction) {
