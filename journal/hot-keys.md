@@ -30,5 +30,16 @@ Moving the leader's other partitions away gained nothing more. A cache in the cl
 
 ## Measured
 
-The gain of each part has not been measured by itself. An attempt with three nodes and one key on a saturated machine gave 59 to 140 µs per operation for every combination of the two, and so showed nothing.
+One site of five nodes with one shard each and TLS served 95% gets and 5% edits of ten records, with 1,000 requests in flight. Each part was switched off by a temporary property, in three alternating runs of 6 s on an idle machine. No request failed.
+
+| Parts | Operations/s, thousands | Server CPU per operation, µs |
+| --- | --- | --- |
+| Neither | 68; 71; 66 | 51; 44; 48 |
+| Gets at followers | 61; 67; 69 | 53; 48; 44 |
+| Shared gets | 67; 72; 74 | 47; 41; 43 |
+| **Both** | 72; 76; 76 | 43; 39; 38 |
+
+Together they saved about 20% of the CPU time; each alone is within the noise. The ten keys were about equally hot, and so already spread over the five leaders.
+The case for which followers were built, one leader among 80 shards, needs a [site run](site-run.md) on separate machines, and is not measured.
+
 `HotKeyTest` in `curie-shard` shows that 50 equal gets cost one rendering. The new client ran gets and edits of a few hot keys against nodes of 0.3.1, and the client of 0.3.1 against the new nodes, with no failure.
