@@ -75,19 +75,22 @@ final class OverloadTest {
 
   @Test
   void healNearSaturationEndsAndFailsNoRequest() {
-    verifyWholeHeal(0.9);
+    verifyWholeHeal(0.9, 2);
   }
 
   @Test
   @ExpectedToFail(
       value = "the heal needs more CPU time than the clients leave",
       withExceptions = AssertionError.class)
-  void healAtFullLoadFailsNoRequest() {
-    verifyWholeHeal(1);
+  void healAt95PercentLoadFailsNoRequest() {
+    // About one seed in five passes.
+    for (int healSeed = 1; healSeed <= 5; healSeed++) {
+      verifyWholeHeal(0.95, healSeed);
+    }
   }
 
-  private void verifyWholeHeal(double loadFraction) {
-    seed = 2;
+  private void verifyWholeHeal(double loadFraction, int healSeed) {
+    seed = healSeed;
     startHealOfUncachedRecords(loadFraction);
 
     for (int second = 0; second < 60 && listKeys(createQuery("closed")).isEmpty(); second++) {
