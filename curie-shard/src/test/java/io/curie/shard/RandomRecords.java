@@ -23,10 +23,13 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,9 +41,11 @@ import org.jspecify.annotations.Nullable;
 /** Creates instances of the project's records from their declarations. */
 final class RandomRecords {
   private static final int MAX_ATTEMPT_COUNT = 1000;
+  private static final int MAX_RECURSION_DEPTH = 4;
 
   final List<Class<?>> classes;
   private final Random random = new Random();
+  private final Deque<Class<?>> enclosingTypes = new ArrayDeque<>();
 
   RandomRecords() throws IOException {
     classes =
@@ -60,8 +65,17 @@ final class RandomRecords {
     return createRecord(type);
   }
 
-  /** Retries until the constructor accepts the components. */
   private Object createRecord(Class<?> type) throws ReflectiveOperationException {
+    enclosingTypes.push(type);
+    try {
+      return constructRecord(type);
+    } finally {
+      enclosingTypes.pop();
+    }
+  }
+
+  /** Retries until the constructor accepts the components. */
+  private Object constructRecord(Class<?> type) throws ReflectiveOperationException {
     if (type == Condition.InGroup.class) {
       return Grouping.ofBands("age", 0, 18).createCondition(Value.of(18));
     }
@@ -149,7 +163,10 @@ final class RandomRecords {
       throws ReflectiveOperationException {
     AnnotatedType[] arguments = type.getAnnotatedActualTypeArguments();
     List<Object> keys = new ArrayList<>();
-    for (int remaining = random.nextInt(3); remaining > 0; remaining--) {
+    // Without the limit, a record with a list of its own type can grow to any size.
+    boolean isAtLimit =
+        Collections.frequency(enclosingTypes, enclosingTypes.element()) >= MAX_RECURSION_DEPTH;
+    for (int remaining = isAtLimit ? 0 : random.nextInt(3); remaining > 0; remaining--) {
       keys.add(createValue(arguments[0]));
     }
     if (arguments.length == 1) {
