@@ -25,6 +25,10 @@ Pruning the entry once all sites have seen it looked like a way to save its spac
 
 The entry also names the dot of the region's value. The history uses that as its proof of access, so the region sees its edit and the earlier writes.
 
+The first version leaked through that dot. A later edit of the survivor copied it into its own entry, and the history took it as proof that the value was present at that edit, after the merge.
+So the region saw all writes that had been concurrent with its first edit, including those of a region to which the case had moved before the delete. The tests had read the history only before a second edit.
+Now an entry names a dot only if the record has that value at the entry's own write. An entry without dots does not replace one with them, so a site has up to two, and the earlier history stays visible.
+
 ## Cost
 
 One thread evaluated and applied 200,000 restricted edits of a 2 KB record, and rendered it with its context as often, three times on a busy machine. These are the last two rounds:
@@ -42,5 +46,6 @@ Records that no restricted token writes have no entry.
 
 The region's value is not displayed, so the record is in no count of that region until somebody confirms it. An unrestricted edit names no region, and leaves no entry.
 A region also loses access if an unrestricted write replaces all values that its site had written up to the entry.
+Edits of the survivor have no proof, so the region's history omits them. It omits the earlier writes too once all values that the site had written up to the entry with the dots are replaced.
 
 `SurvivorAccessTest` has the cases, and compares 300 random histories with and without the entries.

@@ -24,7 +24,12 @@ final class AccessEntries {
   /** The value of an entry. */
   @Encoded
   record Grant(List<MatchedField> fields) {
-    boolean hasSameTerms(Grant other) {
+    /** A grant without all sources leaves one with them, which proves the older history. */
+    boolean supersedes(Grant older) {
+      return hasSameTerms(older) && (hasAllSources() || !older.hasAllSources());
+    }
+
+    private boolean hasSameTerms(Grant other) {
       boolean isSame = fields.size() == other.fields.size();
       for (int index = 0; isSame && index < fields.size(); index++) {
         MatchedField field = fields.get(index);
@@ -33,6 +38,10 @@ final class AccessEntries {
                 && areEqual(field.terms(), other.fields.get(index).terms());
       }
       return isSame;
+    }
+
+    private boolean hasAllSources() {
+      return fields.stream().allMatch(field -> field.source() != null);
     }
 
     /** Returns the field of {@code matcher} if one of its terms matches, or else null. */
@@ -47,8 +56,15 @@ final class AccessEntries {
     }
   }
 
-  /** {@code source} is null unless the field had a single entry. */
-  record MatchedField(byte[] path, List<byte[]> terms, @Nullable Source source) {}
+  /**
+   * {@code source} is null unless the field had a single entry at the write of this access entry.
+   * {@link HistoryAccess} takes it as proof that no write which that one observed had removed it.
+   */
+  record MatchedField(byte[] path, List<byte[]> terms, @Nullable Source source) {
+    MatchedField omitSource() {
+      return new MatchedField(path, terms, null);
+    }
+  }
 
   /** The entry of a field's value, as a {@link HistoryAccess.Anchor} names it. */
   record Source(Dot dot, @Fixed int valueHash, @Fixed int fieldHash) {}
@@ -77,10 +93,7 @@ final class AccessEntries {
   /** Returns {@code access} without the dots of its values. */
   static Entry omitSources(Entry access) {
     var grant =
-        new Grant(
-            getGrant(access).fields().stream()
-                .map(field -> new MatchedField(field.path(), field.terms(), null))
-                .toList());
+        new Grant(getGrant(access).fields().stream().map(MatchedField::omitSource).toList());
     byte[] value = AccessEntriesGrantCodec.encode(grant, new ByteWriter()).toByteArray();
     return Entry.of(EntryKey.ACCESS_KEY, value, access.stamp());
   }
@@ -125,7 +138,7 @@ final class AccessEntries {
             listEntries(before),
             access ->
                 access.getDot().actor() == stamp.dot().actor()
-                    && getGrant(access).hasSameTerms(grant));
+                    && grant.supersedes(getGrant(access)));
     byte[] value = AccessEntriesGrantCodec.encode(grant, new ByteWriter()).toByteArray();
     return extendLastDelta(before, deltas, replaced, Entry.of(EntryKey.ACCESS_KEY, value, stamp));
   }

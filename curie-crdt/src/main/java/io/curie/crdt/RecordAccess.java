@@ -75,7 +75,9 @@ public final class RecordAccess {
     for (FieldMatcher matcher : matchers) {
       AccessEntries.MatchedField field = AccessEntries.matchField(record, matcher);
       if (field == null && former != null && listValues(record, matcher).isEmpty()) {
-        field = former.findMatch(matcher);
+        // The record no longer has the value, so its dot proves nothing for a later write.
+        AccessEntries.MatchedField inherited = former.findMatch(matcher);
+        field = inherited == null ? null : inherited.omitSource();
       }
       if (field == null) {
         return null;

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An edit that survives a concurrent delete is accessible to its region, and to no other. */
 final class SurvivorAccessTest {
@@ -43,6 +45,31 @@ final class SurvivorAccessTest {
         .map(HistoryEntry::job)
         .containsExactly("second", "first", "create");
     assertThat(office.listEntries(SOUTH)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void laterEditsShowNoHistoryOfAnotherRegion(boolean isMoved, boolean isSameSite) {
+    if (isMoved) {
+      office.update("move", builder().set("region", "south"));
+    } else {
+      office.write("delete", restrict(NORTH, Mutation.DELETE));
+    }
+    edit(office, SOUTH, "secret", builder().set("region", "south").set("diagnosis", "measles"));
+    office.write("secret", restrict(SOUTH, Mutation.DELETE));
+    edit(clinic, NORTH, "edit", builder().set("result", "positive"));
+    office.converge(clinic);
+
+    for (int index = 0; index < 3; index++) {
+      edit(isSameSite ? clinic : office, NORTH, "later", builder().set("note", index));
+      office.converge(clinic);
+
+      assertAccess(NORTH);
+      assertThat(clinic.listEntries(NORTH))
+          .map(HistoryEntry::job)
+          .containsExactly("edit", "create");
+      assertThat(AccessEntries.listEntries(clinic.replica.record)).hasSize(2);
+    }
   }
 
   @Test

@@ -122,6 +122,25 @@ final class RestrictedAccessTest {
   }
 
   @Test
+  void laterEditOfASurvivorShowsNoHistoryOfAnotherRegion() {
+    sites.call(0, new Request.PutTable(TABLE, false, null, 365));
+    sites.update(0, "case", createCase("north"));
+    sites.awaitConvergence();
+    sites.isolate(0);
+    sites.update(1, "case", Update.builder().set("region", "south"));
+    sites.update(1, "case", Update.builder().set("diagnosis", "measles"));
+    sites.delete(1, "case");
+    call(NORTH, createUpdate("case", Update.builder().set("result", "positive")));
+    sites.heal();
+    sites.awaitQuiescence();
+
+    call(NORTH, createUpdate("case", Update.builder().set("note", "called")));
+
+    var page = (HistoryPage) call(NORTH, new ReadHistory(TABLE, "case", 10, null));
+    assertThat(page.entries().toString()).doesNotContain("measles");
+  }
+
+  @Test
   void everyReadReturnsExactlyTheAccessibleRecords() {
     List<Request.RecordWrite> writes = new ArrayList<>();
     List<String> expected = new ArrayList<>();
