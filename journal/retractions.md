@@ -16,6 +16,10 @@ The display already worked like that. What was missing are two properties of wri
 1. A write that gives a field a map, set or counter does not remove the field's `null`. It discards it, as a dotted name already did.
 2. No write is earlier than a `null` that it has observed. It is evaluated again with that time, as in a Lamport clock.
 
+The first version applied the second property only to the `null`s that outlast the write. A backdated `null` removes its predecessor, so it lowered the retraction: after `null`s of June 20 and June 5, an add of June 10 was displayed.
+The model had the same mistake, as it removed the old `null` before it computed the time, so the property test passed. A test of two running sites found it. A timed blank now gets the time of a later one that it replaces.
+Any other register, or one in place of a parent object, ends the retraction and keeps its own time. Raising that time too would refuse ordinary backdated corrections of several fields.
+
 ## The options for a backdated write
 
 | Option | Verdict |

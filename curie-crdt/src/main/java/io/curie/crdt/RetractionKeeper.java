@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Completes a write of format version 6, so that time alone decides what {@link Retractions} hide.
@@ -88,15 +89,48 @@ record RetractionKeeper(CrdtRecord record, Stamp stamp, List<Entry> added, List<
 
   /**
    * Returns the time of the latest retraction that would hide a value of the write although it
-   * {@code isObserved}, or 0. The write must then be evaluated again with that time.
+   * {@code isObserved}, or that the write would replace by an earlier blank, or 0. The write must
+   * then be evaluated again with that time.
    *
    * @throws CurieException if that would change the event time of another field
    */
   long findRetractionMillis(Predicate<Entry> isObserved, Iterable<Entry> floors) {
+    List<Entry> retractions = listHidingRetractions(isObserved);
+    List<Entry> blanks = listBackdatedBlanks();
+    if (retractions.isEmpty() && blanks.isEmpty()) {
+      return 0;
+    }
+    List<Entry> later = Stream.concat(retractions.stream(), blanks.stream()).toList();
+    long timeMillis =
+        later.stream().mapToLong(entry -> entry.stamp().getTimeMillis()).max().orElseThrow();
+    if (stamp.hasEventTime()) {
+      checkEditsOnly(
+          Entries.filter(later, entry -> entry.stamp().getTimeMillis() == timeMillis), floors);
+    }
+    return timeMillis;
+  }
+
+  /** Returns the blanks in force that the write replaces by a timed blank with an earlier time. */
+  private List<Entry> listBackdatedBlanks() {
+    if (!stamp.hasEventTime() || !Entries.anyMatch(removed, TimedBlanks::isTimedBlank)) {
+      return List.of();
+    }
+    List<Entry> addedBlanks = added.stream().filter(TimedBlanks::isTimedBlank).sorted().toList();
+    return Entries.filter(
+        removed,
+        entry ->
+            TimedBlanks.isTimedBlank(entry)
+                && entry.stamp().hasLaterEventThan(stamp)
+                && !Entries.selectPrefix(addedBlanks, Slot.getKey(entry)).isEmpty()
+                && isInForce(entry));
+  }
+
+  /** Returns the observed retractions that remain, and would hide a value of the write. */
+  private List<Entry> listHidingRetractions(Predicate<Entry> isObserved) {
     if (record.getSuppressedEntries().isEmpty()
         && !record.hasConflicts()
         && !Entries.containsResolution(added)) {
-      return 0;
+      return List.of();
     }
     Set<ByteBuffer> paths = new HashSet<>();
     List<Entry> retractions = new ArrayList<>();
@@ -116,17 +150,7 @@ record RetractionKeeper(CrdtRecord record, Stamp stamp, List<Entry> added, List<
                 || entry.stamp().getTimeMillis() <= stamp.getTimeMillis()
                 || !isObserved.test(entry)
                 || !isInForce(entry));
-    if (retractions.isEmpty()) {
-      return 0;
-    }
-    List<Entry> remaining = Slot.subtract(retractions, removed);
-    long timeMillis =
-        remaining.stream().mapToLong(entry -> entry.stamp().getTimeMillis()).max().orElse(0);
-    if (timeMillis != 0 && stamp.hasEventTime()) {
-      checkEditsOnly(
-          Entries.filter(remaining, entry -> entry.stamp().getTimeMillis() == timeMillis), floors);
-    }
-    return timeMillis;
+    return retractions.isEmpty() ? retractions : Slot.subtract(retractions, removed);
   }
 
   /** A retraction hides no register of its own field, and a top-level field has no ancestor. */

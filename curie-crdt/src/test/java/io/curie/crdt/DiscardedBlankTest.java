@@ -268,6 +268,37 @@ final class DiscardedBlankTest {
     assertThat(west.read().fields().get(LAB)).isEqualTo(type.computeValue(List.of(1, 4, 5)));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void backdatedBlankKeepsTheTimeOfTheNullThatItReplaces(Type type) {
+    for (Value blank : TimedBlanks.VALUES) {
+      // Only null may replace a map, set or counter.
+      for (boolean isDiscarded : blank.equals(Value.NULL) ? List.of(false, true) : List.of(false)) {
+        var site = new Replica(0);
+        var other = new Replica(1);
+        send(site, 3, builder().set("lab", null));
+        if (isDiscarded) {
+          send(site, 4, type.createEdit(4));
+        }
+        site.save(builder().set("lab", blank).eventTime(getTime(1)), site.getContext());
+
+        assertThat(send(site, 2, type.createEdit(2))).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+        send(other, 2, type.createEdit(2));
+        other.join(site);
+        assertThat(other.read().fields().get(LAB)).isEqualTo(blank);
+      }
+    }
+  }
+
+  @Test
+  void loggedBackdatedNullOfVersion5KeepsItsOwnTime() {
+    east.rules = Mutation.Rules.VERSION_5;
+    send(east, 3, builder().set("lab", null));
+    east.save(builder().set("lab", null).eventTime(getTime(1)), east.getContext());
+
+    assertThat(send(east, 2, Type.SET.createEdit(2))).isNull();
+  }
+
   @Test
   void backdatedEditOfARetractedAndAnotherFieldIsRefused() {
     send(east, 3, builder().set("lab", null));

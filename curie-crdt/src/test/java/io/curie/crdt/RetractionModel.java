@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * earlier than its latest null, or that null if there are none. It is in conflict if it hides one.
  *
  * <p><b>Writes:</b> a null and an unset remove all that their site has, and an assignment all but
- * the nulls. An edit or assignment is no earlier than the nulls that its site has.
+ * the nulls. An edit, assignment or null is no earlier than the nulls that its site has.
  */
 final class RetractionModel {
   enum Kind {
@@ -38,13 +38,14 @@ final class RetractionModel {
   }
 
   void addWrite(int index, Kind kind, long timeMillis, boolean isTimed) {
+    long effectiveMillis = Math.max(timeMillis, findNullMillis());
     if (kind == Kind.NULL) {
       unsetField();
     } else if (kind == Kind.ASSIGNMENT || listDisplayed().isEmpty()) {
       // An edit of a field that displays null starts a new value, like an assignment.
       removed.addAll(listRemaining(write -> write.kind != Kind.NULL));
     }
-    writes.add(new Write(index, kind, Math.max(timeMillis, findNullMillis()), isTimed));
+    writes.add(new Write(index, kind, effectiveMillis, isTimed));
   }
 
   /** Returns 0 if no null remains. */
