@@ -21,6 +21,7 @@ which share a bundle. They also compare queries and counts exactly after converg
 | 9134abea | `-Devacuation=true` | 35 | None |
 | dbc64725 | Reverts, and a site operation in every round | 20 | 20010017 |
 | 407a57d9 | Reverts, and a rollback or divergence in every round | 17 | None |
+| 23d9f6e2 | Default; the same reverts; `-Dupgrade=true` | 156; 23; 46 | None |
 
 Four differential tests in the simulator found no difference: 4,108 writes to regional survivors, 4,308 queries in a small and a large site, 256 racing drops, and 3,600 shared counts under 12 restrictions.
 
