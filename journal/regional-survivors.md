@@ -29,6 +29,12 @@ The first version leaked through that dot. A later edit of the survivor copied i
 So the region saw all writes that had been concurrent with its first edit, including those of a region to which the case had moved before the delete. The tests had read the history only before a second edit.
 Now an entry names a dot only if the record has that value at the entry's own write. An entry without dots does not replace one with them, so a site has up to two, and the earlier history stays visible.
 
+One effective entry at first gave access to the whole record. That leaked too: the case moved to another region, got a diagnosis there, and a delete with an older context removed only the region. The former region then read the diagnosis.
+Now each value must precede, in its own actor's order, an entry with the same terms or more. The region had access to the record with that value when it wrote the entry.
+The cost is that a later unrestricted value, or one of a second region, hides the record from all regions, as on ebdf0299. To decide those cases, an unrestricted write would have to record the values of every field that some token limits.
+
+A copy of a confirmed survivor got a creation entry, which disables access entries. It now gets a confirmation and the entries that give access in the source.
+
 ## Cost
 
 One thread evaluated and applied 200,000 restricted edits of a 2 KB record, and rendered it with its context as often, three times on a busy machine. These are the last two rounds:

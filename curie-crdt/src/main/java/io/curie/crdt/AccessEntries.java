@@ -6,6 +6,7 @@ import io.curie.protocol.Encoded.Fixed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,12 @@ final class AccessEntries {
       return isSame;
     }
 
+    /** Returns whether this grant meets every limit that {@code other} meets. */
+    boolean includes(Grant other) {
+      return other.fields.stream()
+          .allMatch(required -> fields.stream().anyMatch(field -> field.includes(required)));
+    }
+
     private boolean hasAllSources() {
       return fields.stream().allMatch(field -> field.source() != null);
     }
@@ -61,6 +68,12 @@ final class AccessEntries {
    * {@link HistoryAccess} takes it as proof that no write which that one observed had removed it.
    */
   record MatchedField(byte[] path, List<byte[]> terms, @Nullable Source source) {
+    boolean includes(MatchedField other) {
+      return Arrays.equals(path, other.path)
+          && other.terms.stream()
+              .allMatch(required -> terms.stream().anyMatch(term -> Arrays.equals(term, required)));
+    }
+
     MatchedField omitSource() {
       return new MatchedField(path, terms, null);
     }
@@ -84,6 +97,30 @@ final class AccessEntries {
             || Existence.listKinds(record.openReader()).contains(Existence.CREATION)
         ? List.of()
         : Entries.filter(listEntries(record), access -> isEffective(access, record));
+  }
+
+  /**
+   * Returns the surviving entries that give access. Each value of {@code record} must precede an
+   * entry with the same terms or more; any other may have been written for another region.
+   */
+  static List<Entry> listGrantingEntries(CrdtRecord record) {
+    List<Entry> entries = listSurvivingEntries(record);
+    return Entries.filter(
+        entries,
+        access -> {
+          Grant grant = getGrant(access);
+          return coverAllValues(
+              Entries.filter(entries, other -> getGrant(other).includes(grant)), record);
+        });
+  }
+
+  private static boolean coverAllValues(List<Entry> accessEntries, CrdtRecord record) {
+    Predicate<Entry> isCovered =
+        entry ->
+            entry.isFloor()
+                || entry.pathLength() == 0
+                || accessEntries.stream().anyMatch(access -> precedes(entry, access));
+    return record.openReader().scan(EntryKey.ROOT_PATH, isCovered) == null;
   }
 
   static Grant getGrant(Entry access) {

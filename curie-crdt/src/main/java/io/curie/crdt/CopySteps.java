@@ -140,8 +140,11 @@ public final class CopySteps {
         Entries.filter(
             Entries.removeOrphanFloors(source.openReader().listAll()),
             entry -> entry.pathLength() > 0);
+    List<Entry> accessEntries = AccessEntries.listGrantingEntries(source);
     if (!source.isDeletedConcurrently() || values.isEmpty()) {
-      Existence kind = source.isDeletedConcurrently() ? Existence.PRESENCE : Existence.CREATION;
+      // Access entries do not apply to a record that has a CREATION entry.
+      Existence unmarked = accessEntries.isEmpty() ? Existence.CREATION : Existence.CONFIRMATION;
+      Existence kind = source.isDeletedConcurrently() ? Existence.PRESENCE : unmarked;
       Stamp stamp = source.openReader().getStamp(0);
       plainEntries.add(Entry.of(EntryKey.EXISTENCE_KEY, kind.toValue(), stamp));
     }
@@ -157,11 +160,9 @@ public final class CopySteps {
         .filter(tombstone -> !ImportedEdits.isImportTombstone(tombstone))
         .map(ElementTombstones::keepOnlyHashes)
         .forEach(tombstone -> addStep(tombstone.stamp().timestampMillis(), List.of(tombstone)));
-    if (source.isDeletedConcurrently()) {
-      AccessEntries.listSurvivingEntries(source).stream()
-          .map(AccessEntries::omitSources)
-          .forEach(access -> addStep(access.stamp().timestampMillis(), List.of(access)));
-    }
+    accessEntries.stream()
+        .map(AccessEntries::omitSources)
+        .forEach(access -> addStep(access.stamp().timestampMillis(), List.of(access)));
     return steps;
   }
 

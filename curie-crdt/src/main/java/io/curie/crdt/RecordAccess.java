@@ -60,7 +60,7 @@ public final class RecordAccess {
    * the fields that a concurrent delete has removed are from one of its {@link AccessEntries}.
    */
   private AccessEntries.@Nullable Grant findGrant(CrdtRecord record) {
-    for (Entry access : AccessEntries.listSurvivingEntries(record)) {
+    for (Entry access : AccessEntries.listGrantingEntries(record)) {
       AccessEntries.Grant grant = findGrant(record, AccessEntries.getGrant(access));
       if (grant != null) {
         return grant;

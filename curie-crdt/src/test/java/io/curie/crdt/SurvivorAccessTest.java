@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit that survives a concurrent delete is accessible to its region, and to no other. */
 final class SurvivorAccessTest {
@@ -84,6 +86,65 @@ final class SurvivorAccessTest {
     office.converge(clinic);
 
     assertAccess(NORTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valueWrittenAfterAMoveIsHiddenFromTheFormerRegion(boolean isRestricted) {
+    edit(clinic, NORTH, "edit", builder().set("phone", "555-0100"));
+    office.update("move", builder().set("region", "south"));
+    ReadContext context = office.replica.record.getContext(office.replica.sequences, null);
+    Mutation diagnosis = Mutation.of(builder().set("diagnosis", "measles").build());
+    office.write("secret", isRestricted ? restrict(SOUTH, diagnosis) : diagnosis);
+    office.write("delete", Mutation.DELETE, context);
+    office.converge(clinic);
+
+    assertAccess();
+    assertThat(office.listEntries(NORTH)).isEmpty();
+    assertThat(new RecordAccess(NORTH).allowsRecord(copyRecord(office))).isFalse();
+
+    office.update("assign", builder().set("region", "north").keep(true));
+    office.converge(clinic);
+    assertAccess(NORTH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an unrestricted write does not record the region for which it was made",
+      withExceptions = AssertionError.class)
+  void regionKeepsItsEditBesideAnUnrestrictedOne() {
+    office.write("delete", Mutation.DELETE);
+    edit(clinic, NORTH, "edit", builder().set("phone", "555-0100"));
+    clinic.update("laboratory", builder().set("result", "positive"));
+    office.converge(clinic);
+
+    assertAccess(NORTH);
+  }
+
+  @Test
+  void regionKeepsTheValuesThatPrecededItsEditInItsSite() {
+    office.write("delete", Mutation.DELETE);
+    clinic.update("laboratory", builder().set("result", "positive").increment("test_count", 1));
+    edit(clinic, NORTH, "edit", builder().set("phone", "555-0100"));
+    office.converge(clinic);
+
+    assertAccess(NORTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfTheSurvivorIsAccessibleToItsRegion(boolean isKept) {
+    createSurvivor();
+    if (isKept) {
+      edit(office, NORTH, "keep", builder().keep(true));
+    }
+
+    CrdtRecord copy = copyRecord(office);
+
+    assertThat(copy.isDeletedConcurrently()).isEqualTo(!isKept);
+    assertThat(Stream.of(NORTH, SOUTH))
+        .filteredOn(region -> new RecordAccess(region).allowsRecord(copy))
+        .containsExactly(NORTH);
   }
 
   @Test
@@ -239,6 +300,10 @@ final class SurvivorAccessTest {
           .containsExactly(expected);
       pruneFloors(site);
     }
+  }
+
+  private static CrdtRecord copyRecord(HistoryReplica site) {
+    return CopySteps.listStates(CopySteps.listParts(site.replica.record)).getLast();
   }
 
   private static void pruneFloors(HistoryReplica site) {
