@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports what a real server prints, and compares the records with that server's own JSON. */
 final class PostgresqlImportTest extends TransferFixture {
@@ -175,6 +176,18 @@ final class PostgresqlImportTest extends TransferFixture {
     assertThat(execute(command.formatted(file)).assertSuccess().output())
         .contains(ROW_COUNT + " unchanged");
     assertEqualsSource(table);
+  }
+
+  @Test
+  @ExpectedToFail
+  void anotherNullMarkerIsNotStoredAsText() throws IOException {
+    createTable("marker");
+    String query = "(select 1 as id, null as name)";
+    Path file = copyToFile("marker.csv", query, "header, format csv, null '\\N'");
+
+    execute("import marker %s --format postgresql-csv --key id".formatted(file));
+
+    assertThat(execute("scan marker").assertSuccess().output()).doesNotContain("\\N");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timed null retracts concurrent earlier values, also after an edit in its own site. */
 final class DiscardedBlankTest {
@@ -310,6 +311,17 @@ final class DiscardedBlankTest {
 
     assertThat(send(east, 2, builder().set("ward", "B"))).isNull();
     assertThat(east.read().fields().get(LAB)).isEqualTo(Value.NULL);
+  }
+
+  @Test
+  @ExpectedToFail
+  void backdatedCorrectionOfAnObjectWithANullMemberIsAccepted() {
+    send(east, 3, builder().set("lab", Map.of("result", "negative", "note", Value.NULL)));
+    var correction = Map.of("result", "positive", "note", Value.NULL);
+
+    east.save(builder().set("lab", correction).eventTime(getTime(1)), east.getContext());
+
+    assertThat(east.read().fields().get(LAB)).isEqualTo(Value.from(correction));
   }
 
   @Test
