@@ -13,6 +13,9 @@ No run of 100,000 seeds has passed yet; see the [large runs](simulation-checker.
 
 One seed failed a check of an answer. At dbc64725, 20010017 with `-DsiteOperationProbability=1 -Dreverts=true` salvages and rejoins a diverged site and its neighbor. A later revert then restores a counter that the job had unset, but subtracts one of the job's increments twice. Both branches had used one name for a run, and a revert now [refuses such a record](unproven-reverts.md#diverged-sites). Reverting it exactly is left to try: the planner would have to keep the branches' increments apart.
 
+Of the 200 seeds from 21000000, one failed at the commit that added this paragraph. In 21000090, a site is retired and rebuilt while a node still claims format version 5. That node then stops on an entry of version 6 in a catch-up's row.
+`LayoutEditor.listFormatVersions` counts a retired site as switched, so the other site may write such entries, and should refuse that node. Why it did not is not traced; the simulator's model of that refusal is a suspect too.
+
 ## Weak tests
 
 - The simulator excuses `no_quorum` during any local fault, even that of one node. It excuses the expiry of a snapshot by any two restarts in its site, or a change of its nodes.
