@@ -134,6 +134,19 @@ Release 0.3.1 and the code of 6a165bc3 then ran alternately on 32 AMD EPYC cores
 No request failed, and no answer was wrong. The median cost fell by 15%. Release 0.3.0 did not run on this machine, so **the regression is not shown to be gone entirely**, and the aim of 120 µs is missed.
 The [stage table](stage-table.md#the-stages-in-040) shows what stands in the way.
 
+A later series compared 01e5f7da, with `SPLIT_SECONDS=35 RATES=45000:10`. The split is that long because a shorter one now heals as a stream. Release 0.3.1 skipped its final scan.
+
+| | 0.3.1 | 01e5f7da |
+| --- | --- | --- |
+| Operations/s at saturation | 61,203; 68,907; 73,195 | 78,161; 74,366; 74,190 |
+| Server CPU µs per operation | 234; 211; 199 | 176; 186; 187 |
+| p99 at 45,000/s, ms | 24; 31; 28 | 26; 25; 26 |
+| p99 during the heal, ms | 205; 618; 369 | 122; 111; 141 |
+| Seconds to converge | 38; 66; 51 | 31; 31; 31 |
+| Seconds for which the virtual CPUs waited for the host | 10; 11; 1 | 2; 2; 3 |
+
+No request failed, and no answer was wrong. Here the p99 at 45,000/s lies within the range of 0.3.1, so that gain is not established. The heal's phase ends at convergence, and can miss the [slowest seconds](heal-spike.md#what-remains) after the admission.
+
 In one more run, each site had other JVM options. No variant gained more than the noise at saturation, so none was adopted.
 
 | Options | Operations/s of the site in the first 20 s | µs at saturation | At 45,000/s | Mean pause, ms |
